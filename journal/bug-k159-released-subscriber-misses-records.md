@@ -20,5 +20,8 @@ first of which only disables the thief. Neither would cover the registration lim
 **Tests.** `test_an_offline_replacement_has_a_governance_proof_only_as_a_proposal` and
 `only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_skips`.
 
+**What cannot be fixed.** A released reader that asks a faulty validator, or reads an archive, runs no code of this release. It receives
+only certified entries, and skips one by its own rules. Only never recording such an entry would help it, and that would undo K24's fix.
+
 **Cost.** One such action, which a member can also execute alone, ends the released Rust subscriptions to that member. A faulty validator
 can omit the refusal, and a released command that reads an archive gets none. A signed `replace-key` file is now a JSON array.

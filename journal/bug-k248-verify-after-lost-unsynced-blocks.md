@@ -1,19 +1,21 @@
 # K248: `audit verify` named a bad position after a power loss
 
-**Found by** the model-made core test. Release 0.2.0 has it too.
+**Found by.** The model-made core test. Release 0.2.0 has it too.
 
-**Symptom.** `ledger/head` reached the disk before its blocks. Until the next start, `audit verify` exited with 1 and "block is truncated",
-which the manual described as an edit.
+**Symptom.** `ledger/head` reached the disk before its blocks. Until the next start, `audit verify` exited with 1 and "block is
+truncated".
 
-**Cause.** Blocks need no fsync of their own, and the scan requires every block up to the highest certificate.
+**Cause.** Blocks need no fsync of their own, and the scan required every block up to the highest certificate.
 
-**Why the status stays.** An editor who cuts the unsynced end of a segment, and leaves the certificates, produces the same files byte for byte.
-No verifier can accept one and refuse the other. That end is up to 64 MiB, and so all of a small ledger. The command promises to refuse a cut that
-leaves the metadata, and certified entries really are missing. `restore` may accept it, because peers supply the rest.
+**Fix.** An editor who cuts the unsynced end produces the same ledger files, and that end is all of a small ledger, so it cannot simply
+be accepted. But a power loss needs a reboot, and `clock.json` names the boot in which the validator last ran. If that is another boot,
+and the failed block is unsynced and lacks bytes, the command verifies up to the last certificate before it, prints the number of later
+entries, and exits with 0. An editor who forges that file gains only what a cut with its metadata already gives. `--from` still
+refuses, because it would deny certified entries. A block snapshot that is read in the same boot still fails with the explanation, and
+so does the test's script, which emulates the power loss that way.
 
-**Change.** If the failed block itself is unsynced and lacks bytes, the message says that a power loss can explain it, and what recovers it.
-This is no fix of the status, and the test's script still fails.
+**Test.** `verify_accepts_missing_blocks_only_if_a_reboot_preceded_their_sync` and
+`only_missing_bytes_of_an_unsynced_block_count_as_unwritten`.
 
-**Test.** `only_missing_bytes_of_an_unsynced_block_count_as_unwritten`.
-
-**Cost.** None.
+**Cost.** On another machine, or after a reboot, a cut of a killed validator's unsynced blocks is reported in the output, and not by
+the status.

@@ -17,6 +17,9 @@ refusing it would invalidate stored certificates. For the same reason a key that
 proofs, which `docs/formats.md` states. Refusing the approval that makes a removal provable needs no state, but would let
 one member block every removal by approving and withdrawing.
 
+No offline verifier can fix that remainder. Replace each withdrawal by an ordinary record: the removal and the first registration then
+execute, and the same entries at the same positions are an honest proof. The two proofs differ only in hashes of entries that they do not show.
+
 **Test.** `a_quorum_that_withdrawn_removals_reduce_reserves_the_key`, for one and for two removals. It runs each case under
 the previous rules too, where the second member's registration succeeds. It fails with the fix removed.
 `a_key_that_the_second_rules_registered_has_a_proof_for_one_member` shows the remaining two proofs as an expected failure.

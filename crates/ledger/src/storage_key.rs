@@ -40,15 +40,24 @@ impl StorageKey {
 
     /// Returns the MAC of the concatenation of `parts`, a record at `address`.
     pub fn compute_mac(&self, address: u64, parts: &[&[u8]]) -> [u8; MAC_BYTES] {
-        let address = address.to_le_bytes();
-        let input = std::iter::once(&address[..]).chain(parts.iter().copied());
         if parts.iter().map(|part| part.len()).sum::<usize>() <= MAX_SIPHASH_BYTES {
             let mut hasher = SipHasher24::new_with_key(self.0.0.first_chunk().expect("32 bytes"));
-            input.for_each(|part| hasher.write(part));
+            hasher.write(&address.to_le_bytes());
+            parts.iter().for_each(|part| hasher.write(part));
             return hasher.finish().to_le_bytes();
         }
+        self.compute_long_mac(address, parts)
+    }
+
+    /// Like [`Self::compute_mac`], for `parts` of over 4 KiB in total that need not be in memory at once.
+    pub(crate) fn compute_long_mac(
+        &self,
+        address: u64,
+        parts: impl IntoIterator<Item: AsRef<[u8]>>,
+    ) -> [u8; MAC_BYTES] {
         let mut hasher = blake3::Hasher::new_keyed(&self.derive_key("kiravale/blake3/v1", &()).0.0);
-        input.for_each(|part| _ = hasher.update(part));
+        hasher.update(&address.to_le_bytes());
+        parts.into_iter().for_each(|part| _ = hasher.update(part.as_ref()));
         *hasher.finalize().as_bytes().first_chunk().expect("32 bytes")
     }
 

@@ -223,6 +223,8 @@ pub fn restore_backup(
     let committee = load_committee(&source_ledger, Arc::new(Committee::new(&genesis)));
     LedgerScanner::open(&source_ledger, committee.clone())
         .with_context(|| format!("cannot read {source_ledger:?}"))?;
+    // The sets beside the genesis file may show that `key` has replaced the key of the backup.
+    let committee = load_committee(genesis_path.parent().unwrap_or(Path::new("")), committee);
     let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY).canonicalize();
     ensure!(
         own_ledger.ok() != Some(source_ledger.canonicalize()?),
@@ -269,7 +271,9 @@ pub fn restore_backup(
             .with_context(|| format!("cannot write {config_path:?}"))?;
         config_source = Some(ConfigSource::ReplicaDefaults);
     }
-    let is_role_unknown = key.is_some() && role.is_none() && !directory.config.is_replica;
+    let is_validator = committee.find_validator(&own_key.get_public_key()).is_some();
+    let is_role_unknown =
+        key.is_some() && role.is_none() && !is_validator && !directory.config.is_replica;
     Ok(RestoreReport {
         header,
         omitted_entry_count,
@@ -369,7 +373,8 @@ fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledg
     Ledger::open(
         &path,
         Arc::new(Committee::new(genesis)),
-        LedgerOptions { key, ..Default::default() },
+        // Only an interrupted copy leaves unsynced bytes here.
+        LedgerOptions { key, keeps_unsynced_bytes: false, ..Default::default() },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
 }

@@ -12,8 +12,8 @@ pub const MAX_TEXT_FILE_BYTES: usize = 32 << 20;
 #[derive(Debug, thiserror::Error)]
 #[error("cannot read {path:?}")]
 pub struct FileError {
-    path: PathBuf,
-    source: Box<dyn Error + Send + Sync>,
+    pub(crate) path: PathBuf,
+    pub(crate) source: Box<dyn Error + Send + Sync>,
 }
 
 /// Reads the UTF-8 file at `path` and passes its text to `parse`.

@@ -74,7 +74,7 @@ impl Selection {
             selection.last_proof = Some((last.merkle_path, last.head));
             committee
         } else {
-            let scanner = scan_directory(path, known, |block| {
+            let scanner = scan_directory(path, known, false, |block| {
                 let entries: Vec<_> = block.iter_entries().collect();
                 for (leaf_hash, entry) in
                     Entry::compute_leaf_hashes(&entries).into_iter().zip(entries)
@@ -163,10 +163,12 @@ pub fn scan_archive(
     result.with_context(|| format!("archive {path:?} is not valid"))
 }
 
-/// The blocks that `visit` receives are certified history only if this succeeds.
+/// The blocks that `visit` receives are certified history only if this succeeds. With
+/// `accepts_power_loss` it also succeeds, before the head, if unsynced blocks lack bytes.
 pub fn scan_directory(
     path: &Path,
     known: Arc<Committee>,
+    accepts_power_loss: bool,
     mut visit: impl FnMut(LedgerBlock),
 ) -> Result<LedgerScanner> {
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
@@ -180,6 +182,7 @@ pub fn scan_directory(
             Err(ScanError::Io(error)) => return Err(error).with_context(context),
             Err(ScanError::Corrupt(Corruption { height, position, reason })) => {
                 let explanation = match scanner.is_failed_block_unwritten() {
+                    Ok(true) if accepts_power_loss => break,
                     Ok(true) => {
                         ". That block was never synced, so a power loss or a snapshot can explain this. \
                         A start or `kiravale restore` keeps the blocks before it, and the validator recovers the rest"

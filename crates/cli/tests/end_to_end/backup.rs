@@ -324,3 +324,82 @@ fn restore_moves_no_foreign_file() {
     assert!(workspace.get_path(name).exists(), "the foreign file was moved");
     assert!(directory.exists(), "the foreign directory was removed");
 }
+
+#[test]
+fn a_resumed_backup_keeps_no_bytes_of_the_interrupted_run() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+    fs::write(&path, fs::read(&path)?.repeat(2))?;
+    workspace.run_command(&format!("{BACKUP} backup"));
+    assert!(!workspace.get_path("backup/ledger/discarded").exists());
+    Ok(())
+}
+
+#[test]
+fn a_backup_restores_after_a_power_loss_during_its_extension() -> Result<()> {
+    const SECTOR_BYTES: usize = 4096;
+    for sector_offset in [0, 1] {
+        let workspace = Workspace::new();
+        extract_fixture(&workspace, SECOND_RELEASE, &[]);
+        let count = parse_entry_count(&workspace.run_command(&format!("{VERIFY} backup")));
+        let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+        let earlier_files = read_files(&workspace.get_path("backup"));
+        workspace.run_command("backup --data-directory later/data --output backup");
+        for name in ["durable-length", "tail-copy"] {
+            let path = workspace.get_path("backup/ledger").join(name);
+            fs::write(&path, &earlier_files[&path])?;
+        }
+        let mut bytes = fs::read(&path)?;
+        let sector_index = earlier_files[&path].len() / SECTOR_BYTES + sector_offset;
+        bytes.chunks_mut(SECTOR_BYTES).nth(sector_index).unwrap().fill(0x55);
+        fs::write(path, bytes)?;
+        let output = workspace.run_command(RESTORE);
+        assert!(parse_entry_count(output.split_once("Restored").unwrap().1) >= count, "{output}");
+    }
+    Ok(())
+}
+
+#[test]
+fn restore_takes_the_configuration_of_a_backup_from_before_a_key_rotation() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+    workspace.write_file("cluster/validator-1/config.toml", "uplink_mbit_s = 123\n");
+    workspace.run_command("backup --data-directory cluster/validator-1 --output backup");
+    let sets = workspace.read_file("later/data/ledger/validator-sets.json");
+    workspace.write_file("cluster/validator-sets.json", &sets);
+    let output = workspace.run_command(
+        "restore --backup backup --data-directory new --key later/data/validator.key --genesis cluster/genesis.json",
+    );
+    assert_contains(&workspace.read_file("new/config.toml"), "uplink_mbit_s = 123");
+    assert!(!output.contains("is_replica"), "{output}");
+    Ok(())
+}
+
+#[test]
+fn verify_accepts_missing_blocks_only_if_a_reboot_preceded_their_sync() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+    // The first validator was killed, and the second was stopped.
+    for (directory, is_synced) in [("cluster/validator-3", false), ("later/data", true)] {
+        let verify = format!("{VERIFY} {directory}");
+        let count = parse_entry_count(&workspace.run_command(&verify));
+        let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
+        let bytes = fs::read(&path)?;
+        fs::write(&path, &bytes[..bytes.len() - 2000])?;
+        let write_boot_id = |id: &str| {
+            workspace.write_file(
+                &format!("{directory}/clock.json"),
+                format!(r#"{{"boot_id": {id:?}}}"#),
+            );
+        };
+        write_boot_id("earlier");
+        if !is_synced {
+            let output = workspace.run_command(&verify);
+            let omitted_count = parse_entry_count(output.split_once("Not verified").unwrap().1);
+            assert_eq!(parse_entry_count(&output) + omitted_count, count);
+            write_boot_id(&fs::read_to_string("/proc/sys/kernel/random/boot_id")?);
+        }
+        assert_contains(&workspace.run_failing_command(&verify), "the first bad position");
+    }
+    Ok(())
+}

@@ -17,8 +17,6 @@ use super::{FileOperation, begin_operation, open_regular_file};
 pub const BLOCK_BYTES: usize = 4096;
 /// A block counts as missing after this many failed reads, each followed by a successful probe.
 const READ_ATTEMPT_COUNT: u32 = 3;
-/// Neither a checkpoint nor a JSON text has this many consecutive zeros.
-const ZERO_RUN_BYTES: usize = 64 << 10;
 
 /// Returns the bytes at `offsets` of the file that `path` names now, up to the first that is missing.
 /// The kernel first writes modified pages back, so an edit through a shared mapping is included.
@@ -40,21 +38,6 @@ pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
     let end = read_available(&file, path, blocks, first_offset, length)?.min(length);
     let start = end.min((offsets.start - first_offset) as usize);
     Ok(Bytes::from(buffer).slice(padding + start..padding + end))
-}
-
-/// Like [`read_from_device`] from offset 0, for a file whose valid content has no long run of zeros.
-/// It returns only a prefix of a file that has one, so an extension by zeros takes little memory.
-pub fn read_dense_file(path: &Path, max_bytes: u64) -> io::Result<Bytes> {
-    let mut limit = ZERO_RUN_BYTES as u64;
-    loop {
-        // Each attempt starts at 0, because another process may have replaced the file.
-        let bytes = read_from_device(path, 0..limit.min(max_bytes))?;
-        let mut chunks = bytes.chunks_exact(ZERO_RUN_BYTES);
-        if (bytes.len() as u64) < limit || chunks.any(|it| it.iter().all(|&byte| byte == 0)) {
-            return Ok(bytes);
-        }
-        limit *= 4;
-    }
 }
 
 /// Returns whether the device holds exactly `content` as the file `path`. A missing file is empty.

@@ -16,9 +16,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 pub use device::read_from_device;
-pub(crate) use device::{
-    BLOCK_BYTES, check_file_readable, has_content, read_available, read_dense_file,
-};
+pub(crate) use device::{BLOCK_BYTES, check_file_readable, has_content, read_available};
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]

@@ -51,7 +51,7 @@ pub struct SparseFile(Arc<RecordFile>);
 pub struct LastHead {
     pub head: Option<StoredHead>,
     /// Whether a later record has a valid checksum and invalid votes, which no crash causes.
-    has_forged_successor: bool,
+    pub has_forged_successor: bool,
 }
 
 /// Sparse records of which at least one is malformed or out of order.
@@ -204,6 +204,8 @@ impl Certificates {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
         let first_index =
             head.map_or(Ok(0), |head| self.find_head_index(head.end_offset, synced_offset))?;
+        let is_head_moved = self.sparse_file.0.read_from_device(first_index..first_index + 1)?
+            == self.build_erased_record(first_index);
         self.erase_torn_records((first_index, sparse_end_offset), synced_offset)?;
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
@@ -217,11 +219,16 @@ impl Certificates {
             }
         }
         // A repair may have stored the head in an earlier record, which would now be out of order.
+        // Any other copy has replaced a certificate, which the checks then report and fetch.
         if let index = self.sparse_file.find_index(sparse_end_offset)?
             && index < first_index
         {
-            self.sparse_file.0.sync_data()?;
-            self.erase_record(index)?;
+            let file = &self.sparse_file.0;
+            file.sync_data()?;
+            match is_head_moved {
+                true => self.erase_record(index)?,
+                false => file.write_record(index, &vec![0; file.get_record_bytes()])?,
+            }
         }
         self.sparse_file.0.truncate_records(sparse_count)?;
         self.sparse_file.0.sync_data()?;
@@ -415,7 +422,16 @@ impl Certificates {
         let (file, index) = (&self.sparse_file, self.count_before(end_offset)?);
         let record_count = file.0.count_records()?;
         if index < record_count {
-            return Ok(index);
+            // Of several copies, the last is the head's own record.
+            let mut last_index = index;
+            for record in file.iter_valid(index..record_count) {
+                match record? {
+                    (index, stored) if stored.end_offset == end_offset => last_index = index,
+                    (_, stored) if stored.end_offset > end_offset => break,
+                    _ => {}
+                }
+            }
+            return Ok(last_index);
         }
         let last = file.iter_valid(0..record_count).next_back().transpose()?;
         let (next_index, offset) = last.map_or((0, 0), |(index, it)| (index + 1, it.end_offset));

@@ -8,15 +8,18 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use itertools::Itertools;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{ChainState, Committee};
 
+use super::fingerprints::Fingerprint;
 use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::shared::Shared;
 use super::tail_copy::has_table_tails;
-use crate::file_system::read_dense_file;
-use crate::{FileSystem, StorageKey};
+use crate::file_system::read_from_device;
+use crate::{FileSystem, MAC_BYTES, StorageKey};
 
 /// This many runs of one tier merge into a run of the next.
 pub const MERGE_WIDTH: usize = 8;
@@ -28,8 +31,10 @@ const BACKLOG_RUN_COUNT: usize = MERGE_WIDTH * 7 / 4;
 const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
 /// A checkpoint of this version lacks parts of the chain state.
 const PREVIOUS_KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
-/// Bounds the memory that an edited file takes. Ten million client keys fit.
+/// Bounds the time that an edited file takes. Ten million client keys fit.
 const MAX_FILE_BYTES: u64 = 2 << 30;
+/// Bounds the memory that an edited file takes.
+const READ_BYTES: u64 = 4 << 20;
 
 /// States that the segments and the derived files are durable up to one block.
 ///
@@ -71,16 +76,17 @@ impl Checkpoint {
 
     /// Returns `None` if the ledger in `directory` has had no checkpoint of this version.
     pub fn read_file(directory: &Path, key: &StorageKey) -> io::Result<Option<Self>> {
-        let bytes = read_dense_file(&directory.join(CHECKPOINT_FILE), MAX_FILE_BYTES)?;
-        match key.derive_key(KEY_DOMAIN, &()).verify_mac(&bytes, 0) {
-            Some(content) => Ok(Some(decode(content)?)),
-            None if key.derive_key(PREVIOUS_KEY_DOMAIN, &()).verify_mac(&bytes, 0).is_some() => {
-                Ok(None)
+        let path = directory.join(CHECKPOINT_FILE);
+        let read_content = |domain| read_authentic_file(&path, &key.derive_key(domain, &()));
+        match read_content(KEY_DOMAIN)? {
+            Some(content) => Ok(Some(decode(&content)?)),
+            None if read_content(PREVIOUS_KEY_DOMAIN)?.is_some() => Ok(None),
+            None if read_from_device(&path, 0..1)?.is_empty() => {
+                match has_table_tails(directory, key)? {
+                    true => Err(new_damage_error("the checkpoint is missing".to_owned())),
+                    false => Ok(None),
+                }
             }
-            None if bytes.is_empty() => match has_table_tails(directory, key)? {
-                true => Err(new_damage_error("the checkpoint is missing".to_owned())),
-                false => Ok(None),
-            },
             None => Err(new_damage_error("the checkpoint has no MAC of this key".to_owned())),
         }
     }
@@ -105,6 +111,25 @@ impl Checkpoint {
         key.derive_key(KEY_DOMAIN, &()).append_mac(&mut bytes, 0, 0);
         bytes
     }
+}
+
+/// Returns the content of a file that ends in its MAC under `key`.
+fn read_authentic_file(path: &Path, key: &StorageKey) -> io::Result<Option<Bytes>> {
+    let length = Fingerprint::read(path)?.length;
+    if length > MAX_FILE_BYTES {
+        return Ok(None);
+    }
+    if length > READ_BYTES {
+        let end = length - MAC_BYTES as u64;
+        let starts = (0..end).step_by(READ_BYTES as usize);
+        let parts = starts.map(|start| read_from_device(path, start..end.min(start + READ_BYTES)));
+        let mac = parts.process_results(|parts| key.compute_long_mac(0, parts))?;
+        if read_from_device(path, end..length)? != mac[..] {
+            return Ok(None);
+        }
+    }
+    let bytes = read_from_device(path, 0..length)?;
+    Ok(key.verify_mac(&bytes, 0).map(|content| bytes.slice_ref(content)))
 }
 
 impl Catalog {
@@ -319,5 +344,15 @@ mod tests {
         shared.write_checkpoint(&memtable, ledger.get_chain_state(), Vec::new(), 0).unwrap_err();
         assert_eq!(shared.catalog.lock().checkpoint.end_offset, 0);
         assert!(shared.check_usable().is_err());
+    }
+
+    #[test]
+    fn an_authentic_file_of_several_reads_is_accepted() {
+        let (file, key) = (tempfile::NamedTempFile::new().unwrap(), StorageKey::PUBLIC);
+        let content = vec![7; 2 * READ_BYTES as usize + 1];
+        let mut bytes = content.clone();
+        key.append_mac(&mut bytes, 0, 0);
+        std::fs::write(&file, bytes).unwrap();
+        assert!(read_authentic_file(file.path(), &key).unwrap() == Some(content.into()));
     }
 }

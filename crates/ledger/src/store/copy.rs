@@ -10,7 +10,8 @@ use super::certificate_gaps::DueCounter;
 use super::certificates::StoredHead;
 use super::long_commit::WRITE_BYTES;
 use super::scan::ScanStart;
-use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError};
+use super::tail_copy::{SyncedEnd, has_tails_of_key, read_synced_end};
+use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError, StorageKey};
 
 impl Ledger {
     /// Durably appends the blocks that the ledger in `source` has beyond this one, up to its head
@@ -21,18 +22,20 @@ impl Ledger {
         source: &Path,
         handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
-        self.copy_commits(&mut self.open_source(source)?, handle_progress)
+        self.copy_with_tails(source, &mut self.open_source(source, None)?, handle_progress)
     }
 
     /// Like [`Ledger::copy_blocks`], for a `source` that may be a snapshot of a device. As in recovery,
-    /// it ends before lost blocks that were never synced. It returns the number of omitted entries.
+    /// it ends before lost or torn blocks that were never synced. It returns the number of omitted entries.
     pub fn copy_snapshot_blocks(
         &mut self,
         source: &Path,
         handle_progress: impl FnMut(Range<u64>),
     ) -> Result<u64, ScanError> {
-        let mut scanner = self.open_source(source)?;
-        match self.copy_commits(&mut scanner, handle_progress) {
+        let mut scanner = self.open_source(source, None)?;
+        // The unsynced blocks of a backup are those of an interrupted run.
+        scanner.accepts_torn_writes = has_tails_of_key(source, &StorageKey::PUBLIC)?;
+        match self.copy_with_tails(source, &mut scanner, handle_progress) {
             Err(ScanError::Corrupt(_)) if scanner.has_lost_unsynced_blocks()? => {}
             result => result?,
         }
@@ -40,11 +43,39 @@ impl Ledger {
         Ok(entry_count.saturating_sub(self.get_chain_state().header.entry_count))
     }
 
-    fn open_source(&self, source: &Path) -> std::io::Result<LedgerScanner> {
+    /// Like [`Ledger::copy_commits`]. As recovery does, it takes torn sectors from `tail-copy`, and then
+    /// replaces `scanner` by one for the later blocks.
+    fn copy_with_tails(
+        &mut self,
+        source: &Path,
+        scanner: &mut LedgerScanner,
+        mut handle_progress: impl FnMut(Range<u64>),
+    ) -> Result<(), ScanError> {
+        let result = self.copy_commits(scanner, &mut handle_progress);
+        let Err(ScanError::Corrupt(corruption)) = result else { return result };
+        let Some(end) = read_synced_end(source, scanner.get_committee())? else {
+            return Err(corruption.into());
+        };
+        let byte_count = self.shared.get_byte_count();
+        match self.copy_commits(&mut self.open_source(source, Some(end))?, &mut handle_progress) {
+            Err(ScanError::Io(error)) => return Err(error.into()),
+            _ if self.shared.get_byte_count() == byte_count => return Err(corruption.into()),
+            _ => tracing::warn!(%corruption, "took a damaged sector of the source from tail-copy"),
+        }
+        *scanner = self.open_source(source, None)?;
+        scanner.accepts_torn_writes = true;
+        self.copy_commits(scanner, handle_progress)
+    }
+
+    fn open_source(
+        &self,
+        source: &Path,
+        synced_end: Option<SyncedEnd>,
+    ) -> std::io::Result<LedgerScanner> {
         let (shared, parent) = (&self.shared, self.get_chain_state().header);
         let frontier = Frontier::load(parent.entry_count, |it| shared.get_subtree_hash(it))?;
         let start = ScanStart { offset: shared.get_byte_count(), parent, frontier };
-        LedgerScanner::open_at(source, shared.committee.clone(), start)
+        LedgerScanner::open_at(source, shared.committee.clone(), start, synced_end)
     }
 
     fn copy_commits(

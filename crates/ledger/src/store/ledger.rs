@@ -46,7 +46,7 @@ impl Ledger {
         rename_denied_files(directory, &options)?;
         let record_damage =
             || options.damage_log.record_file(ValidatorSetHistory::FILE_NAME.as_ref());
-        let history = parse_history(directory)?.ok();
+        let history = parse_history(directory, &committee)?.ok();
         let history = history.filter(|it| it.extend_committee(committee.clone()).is_ok());
         let change_count = history.map(|history| history.changes.len() as u64);
         if change_count.is_none() {

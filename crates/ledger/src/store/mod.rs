@@ -65,6 +65,8 @@ pub struct LedgerOptions {
     pub disk: Disk,
     /// Receives what recovery and the checks find.
     pub damage_log: DamageLog,
+    /// Whether recovery keeps in `discarded/` the unsynced bytes that it removes.
+    pub keeps_unsynced_bytes: bool,
     /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
@@ -87,6 +89,7 @@ impl Default for LedgerOptions {
             key: StorageKey::PUBLIC,
             disk: Disk::default(),
             damage_log: DamageLog::default(),
+            keeps_unsynced_bytes: true,
             segment_bytes: 64 << 20,
             certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,
             checkpoint_interval_bytes: 64 << 20,

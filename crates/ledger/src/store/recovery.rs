@@ -300,7 +300,11 @@ fn finish_recovery(
     shared.certificates.reset_head(head.as_ref(), synced_offset, &shared.committee)?;
     shared.options.disk.sync_directory(&shared.directory)?;
     let retained_end = synced_offset.min(stored_end).max(offsets.end);
-    shared.segment_writer.truncate_stream(offsets.end, retained_end)?;
+    shared.segment_writer.truncate_stream(
+        offsets.end,
+        retained_end,
+        shared.options.keeps_unsynced_bytes,
+    )?;
     shared.durable_length.restore_values(&[retained_end])?;
     shared.sync_head()?;
     shared.restore_set_history()?;

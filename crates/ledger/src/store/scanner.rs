@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
-use kiravale_types::{CertifiedHead, Committee, Height};
+use kiravale_types::{CertifiedHead, Committee, Header, Height};
 
 use super::block_codec::{LENGTH_BYTES, peek_block_bytes};
 use super::certificate_gaps::{CertificateGap, GapFinder};
-use super::certificates::{SparseFile, StoredHead, find_last_head};
+use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segments::Segments;
+use super::tail_copy::SyncedEnd;
 use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerOptions, ScanError};
 
@@ -34,6 +35,8 @@ pub struct LedgerScanner {
     lost_suffix: Option<String>,
     /// The length of the block stream that has been synced, if it is known.
     durable_length: Option<u64>,
+    /// Whether any damage of unsynced blocks counts as their loss, and not only missing bytes.
+    pub(super) accepts_torn_writes: bool,
     /// `None` after the end or an error.
     scan: Option<BlockScan>,
     cursor: HeadCursor<Box<dyn Iterator<Item = StoredHead> + Send>>,
@@ -45,13 +48,15 @@ impl LedgerScanner {
     /// Opens `directory`, the `ledger` directory inside a data directory. Its validator may run.
     pub fn open(directory: &Path, committee: Arc<Committee>) -> io::Result<Self> {
         let start = ScanStart::new_genesis(&committee);
-        Self::open_at(directory, committee, start)
+        Self::open_at(directory, committee, start, None)
     }
 
+    /// With `synced_end` it reads only up to that, and not the sectors that a power loss may have torn.
     pub(super) fn open_at(
         directory: &Path,
         committee: Arc<Committee>,
         start: ScanStart,
+        synced_end: Option<SyncedEnd>,
     ) -> io::Result<Self> {
         if !directory.join(SEGMENT_DIRECTORY).is_dir() {
             let message = format!("{} holds no ledger", directory.display());
@@ -62,7 +67,13 @@ impl LedgerScanner {
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
         let segments = Segments::new(directory, segment_bytes).with_read_ahead().without_repair();
         let durable_length = layout::read_durable_length(directory)?;
-        let last = find_last_head(directory, &committee, Height(u64::MAX))?;
+        let (last, segments) = match synced_end {
+            None => (find_last_head(directory, &committee, Height(u64::MAX))?, segments),
+            Some(SyncedEnd { head, stream_bytes }) => {
+                let segments = segments.with_end(head.end_offset, stream_bytes);
+                (LastHead { head: Some(head), has_forged_successor: false }, segments)
+            }
+        };
         let end_offset = last.get_end_offset();
         let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
         let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
@@ -83,8 +94,10 @@ impl LedgerScanner {
         Ok(Self {
             segments,
             committee,
-            lost_suffix: last.explain_loss(durable_length.unwrap_or(0)),
+            lost_suffix: last
+                .explain_loss(durable_length.filter(|&it| it > start.offset).unwrap_or(0)),
             durable_length,
+            accepts_torn_writes: false,
             target: last.head,
             scan: Some(scan),
             cursor: HeadCursor::new(start, heads),
@@ -113,6 +126,11 @@ impl LedgerScanner {
         self.cursor.certified.offset
     }
 
+    /// Returns the header of the last block that has matched its certificate.
+    pub fn get_verified_header(&self) -> &Header {
+        &self.cursor.certified.parent
+    }
+
     /// Returns where the blocks so far have lost certificates. They are certified by later ones.
     pub fn get_certificate_gaps(&self) -> &[CertificateGap] {
         &self.gap_finder.gaps
@@ -123,7 +141,7 @@ impl LedgerScanner {
     pub(super) fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
         let offsets = self.get_verified_bytes()..self.get_byte_count();
         Ok(self.durable_length.is_some_and(|length| length <= offsets.start)
-            && self.segments.has_lost_writes(offsets)?)
+            && (self.accepts_torn_writes || self.segments.has_lost_writes(offsets)?))
     }
 
     /// Returns whether the block at which the scan has failed was never synced, and lacks bytes as it

@@ -89,8 +89,13 @@ impl SegmentWriter {
     }
 
     /// Durably ends the stream at `length` bytes, and retains the stored bytes up to `retained_end`.
-    /// The rest is kept aside for forensics if the disk has room.
-    pub fn truncate_stream(&self, length: u64, retained_end: u64) -> io::Result<()> {
+    /// With `keeps_excess` the rest is kept aside for forensics if the disk has room.
+    pub fn truncate_stream(
+        &self,
+        length: u64,
+        retained_end: u64,
+        keeps_excess: bool,
+    ) -> io::Result<()> {
         self.written.lock().end_offset = length;
         self.retained_end.store(retained_end, Ordering::Relaxed);
         self.unsynced.lock().clear();
@@ -99,7 +104,7 @@ impl SegmentWriter {
             let path = self.segments.get_path(index);
             let kept_bytes = if index == last_index { last_length } else { 0 };
             let has_excess = Fingerprint::read(&path)?.length > kept_bytes;
-            if has_excess {
+            if has_excess && keeps_excess {
                 self.segments.keep_suffix(index, kept_bytes);
             }
             if kept_bytes == 0 {

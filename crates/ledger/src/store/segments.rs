@@ -29,6 +29,8 @@ pub struct Segments {
     /// Held during a read that bypasses the page cache. The vote log's fsync then queues behind one
     /// read of a check, however many threads hash.
     device_lock: Arc<Mutex<()>>,
+    /// An offset, and the bytes that replace the stream from there.
+    substitute_end: Option<(u64, Bytes)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -49,6 +51,7 @@ impl Segments {
             access: Access::Random,
             is_repairable: true,
             device_lock: Arc::default(),
+            substitute_end: None,
         }
     }
 
@@ -68,6 +71,12 @@ impl Segments {
         Self { is_repairable: false, ..self.clone() }
     }
 
+    /// Returns a reader whose stream ends at `end_offset` with `bytes`, whatever the files hold there.
+    pub fn with_end(&self, end_offset: u64, bytes: Bytes) -> Self {
+        let offset = end_offset.saturating_sub(bytes.len() as u64);
+        Self { substitute_end: Some((offset, bytes)), ..self.clone() }
+    }
+
     pub fn get_segment_bytes(&self) -> u64 {
         self.segment_bytes
     }
@@ -77,7 +86,20 @@ impl Segments {
     }
 
     /// Returns the bytes at `offsets`, up to the first one that is missing.
-    pub fn read_available(&self, mut offsets: Range<u64>) -> io::Result<Bytes> {
+    pub fn read_available(&self, offsets: Range<u64>) -> io::Result<Bytes> {
+        let Some((offset, bytes)) = self.substitute_end.as_ref().filter(|it| it.0 < offsets.end)
+        else {
+            return self.read_stored(offsets);
+        };
+        let stored = self.read_stored(offsets.start..*offset)?;
+        let Some(start) = (offsets.start + stored.len() as u64).checked_sub(*offset) else {
+            return Ok(stored);
+        };
+        let end = (offsets.end - offset).min(bytes.len() as u64);
+        Ok([&stored, bytes.get(start as usize..end as usize).unwrap_or_default()].concat().into())
+    }
+
+    fn read_stored(&self, mut offsets: Range<u64>) -> io::Result<Bytes> {
         let mut parts = Vec::new();
         while !offsets.is_empty() {
             let (index, start) = self.split_offset(offsets.start);

@@ -19,7 +19,7 @@ use super::reader::LedgerReader;
 use super::scan::contains_entry;
 use super::segments::Segments;
 use super::shared::Shared;
-use crate::file_system::read_dense_file;
+use crate::file_system::read_from_device;
 use crate::{Disk, FileSystem, Ledger, LedgerOptions};
 
 /// A ledger has blocks of a validator set that its history file lacks, so they cannot be verified.
@@ -52,12 +52,13 @@ fn read_history(
     directory: &Path,
     known: Arc<Committee>,
 ) -> io::Result<Result<Arc<Committee>, Box<dyn Error>>> {
-    Ok(parse_history(directory)?.and_then(|history| Ok(history.extend_committee(known)?)))
+    Ok(parse_history(directory, &known)?.and_then(|history| Ok(history.extend_committee(known)?)))
 }
 
 /// Returns the unverified content of the file. An absent one has no change.
 pub(super) fn parse_history(
     directory: &Path,
+    known: &Arc<Committee>,
 ) -> io::Result<Result<ValidatorSetHistory, Box<dyn Error>>> {
     let path = directory.join(ValidatorSetHistory::FILE_NAME);
     if layout::ignore_damage(path.symlink_metadata())?.is_none() {
@@ -66,7 +67,10 @@ pub(super) fn parse_history(
             changes: Vec::new(),
         }));
     }
-    let bytes = match read_dense_file(&path, ValidatorSetHistory::MAX_FILE_BYTES as u64) {
+    if let Err(error) = ValidatorSetHistory::check_file_length(&path, known.clone()) {
+        return Ok(Err(error.into()));
+    }
+    let bytes = match read_from_device(&path, 0..ValidatorSetHistory::MAX_FILE_BYTES as u64) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
             return Ok(Err(error.into()));
         }

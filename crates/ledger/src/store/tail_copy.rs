@@ -11,12 +11,18 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use kiravale_types::Committee;
 use kiravale_types::encoding::{decode, encode};
 
+use super::certificates::{SparseFile, StoredHead, get_content_bytes};
 use super::discarded::DiscardedFiles;
 use super::fingerprints::Fingerprint;
-use super::layout::{INDEX_DIRECTORY, SEGMENT_DIRECTORY, TAIL_COPY_FILE, ignore_damage};
+use super::layout::{
+    CERTIFICATE_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, TAIL_COPY_FILE, ignore_damage,
+    read_durable_length,
+};
 use super::shared::{Shared, SyncState};
+use crate::checksum::CHECKSUM_BYTES;
 use crate::file_system::{BLOCK_BYTES, read_from_device};
 use crate::{AppendFile, LedgerOptions, StorageKey};
 
@@ -30,6 +36,42 @@ struct Tail {
     path: String,
     offset: u64,
     bytes: Bytes,
+}
+
+/// The end of the ledger at its last sync.
+pub struct SyncedEnd {
+    pub head: StoredHead,
+    /// The last bytes of the block stream. Only `head` authenticates them.
+    pub stream_bytes: Bytes,
+}
+
+/// Reads the copy without the storage key. It returns `None` unless that has a valid certificate.
+pub fn read_synced_end(directory: &Path, committee: &Committee) -> io::Result<Option<SyncedEnd>> {
+    let file = read_from_device(&directory.join(TAIL_COPY_FILE), 0..MAX_FILE_BYTES)?;
+    let tails = Vec::<Tail>::deserialize(&mut &file[..]).unwrap_or_default();
+    for Tail { path, offset, bytes } in tails.iter().filter(|tail| !tail.is_table()) {
+        let length = directory.join(path).metadata().map_or(0, |metadata| metadata.len());
+        // As in recovery, a cut file counts as edited and not as torn.
+        if length < offset.saturating_add(bytes.len() as u64) {
+            return Ok(None);
+        }
+    }
+    let find_bytes = |name: &str| {
+        let tail = tails.iter().find(|tail| Path::new(&tail.path).starts_with(name));
+        tail.map(|tail| tail.bytes.clone()).unwrap_or_default()
+    };
+    let records = find_bytes(CERTIFICATE_FILE);
+    let record = records.rchunks_exact(get_content_bytes(committee) + CHECKSUM_BYTES).next();
+    let head = match (record, read_durable_length(directory)?) {
+        (Some(mut record), _) => StoredHead::deserialize(&mut record).ok(),
+        // Version 2 copies only the last sector of the record.
+        (None, Some(length)) => ignore_damage(SparseFile::open_read_only(directory, committee))?
+            .map_or(Ok(None), |file| file.iter_from(length)?.next().transpose())?
+            .map(|(_, head)| head),
+        (None, None) => None,
+    };
+    let head = head.filter(|head| head.is_valid(committee));
+    Ok(head.map(|head| SyncedEnd { head, stream_bytes: find_bytes(SEGMENT_DIRECTORY) }))
 }
 
 /// Durably rewrites each sector that differs from its copy, and returns the paths of their files.
@@ -58,6 +100,11 @@ pub fn restore_tails(directory: &Path, options: &LedgerOptions) -> io::Result<Ve
         }
     }
     Ok(restored_paths)
+}
+
+/// Returns whether the copy holds any sector under `key`.
+pub fn has_tails_of_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+    Ok(ignore_damage(read_tails(directory, key))?.is_some_and(|tails| !tails.is_empty()))
 }
 
 /// Returns whether the copy holds a sector of a table, which it does only after a checkpoint.

@@ -188,3 +188,25 @@ fn certificates_that_are_truncated_before_a_rebuild_are_reported_and_fetched() {
         }
     }
 }
+
+#[test]
+fn a_certificate_that_is_overwritten_with_the_head_is_reported_and_fetched() {
+    let source = TestLedger::new(60);
+    for (checkpoint_interval_bytes, distance) in itertools::iproduct!([1, 1 << 20], 1..12) {
+        let options = LedgerOptions { checkpoint_interval_bytes, ..build_options() };
+        let (directory, blocks) = TestLedger::with_options(60, options.clone()).close_ledger();
+        drop(open_ledger(directory.path(), options.clone()));
+        // The tail copy would restore a part of the record before the last.
+        fs::remove_file(directory.path().join("tail-copy")).unwrap();
+        let path = directory.path().join("certificates");
+        let mut bytes = fs::read(&path).unwrap();
+        let head_offset = bytes.len() - CERTIFICATE_RECORD_BYTES;
+        let content = bytes[head_offset..bytes.len() - size_of::<u32>()].to_vec();
+        overwrite_bytes(&mut bytes, head_offset - distance * CERTIFICATE_RECORD_BYTES, &content);
+        fs::write(path, bytes).unwrap();
+        let ledger = open_ledger(directory.path(), options.clone());
+        assert!(repair_ledger(&ledger, &source) > 0, "{checkpoint_interval_bytes}, {distance}");
+        assert!(options.damage_log.take_record().is_some());
+        assert_contents(&ledger, &blocks);
+    }
+}

@@ -172,6 +172,59 @@ fn torn_last_sectors_lose_no_synced_block() {
     }
 }
 
+#[test]
+fn a_copy_takes_torn_sectors_of_its_source_from_the_tail_copy() {
+    const SECTOR_BYTES: usize = 4096;
+    let options = LedgerOptions {
+        segment_bytes: 1 << 20,
+        checkpoint_interval_bytes: 1 << 20,
+        ..build_options()
+    };
+    let names = ["certificates", "segments/00000000.segment", "tail-copy"];
+    for (torn_names, fill_byte, unsynced_count) in itertools::iproduct!(
+        [&names[..1], &names[1..2], &names[..2], &names[2..]],
+        [0, 0x55],
+        [0, 1, 20]
+    ) {
+        let mut source = TestLedger::with_options(40, options.clone());
+        source.ledger.get_syncer().sync().unwrap();
+        let paths = torn_names.iter().map(|name| source.directory.path().join(name));
+        let lengths: Vec<_> = paths.map(|path| (fs::read(&path).unwrap().len(), path)).collect();
+        source.commit_blocks(unsynced_count);
+        let (directory, blocks) = source.close_ledger();
+        for (synced_bytes, path) in lengths {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes
+                .chunks_mut(SECTOR_BYTES)
+                .nth(synced_bytes / SECTOR_BYTES)
+                .unwrap()
+                .fill(fill_byte);
+            fs::write(path, bytes).unwrap();
+        }
+        let mut copy = TestLedger::new(0);
+        match unsynced_count {
+            0 => copy.ledger.copy_blocks(directory.path(), |_| {}).unwrap(),
+            _ => _ = copy.ledger.copy_snapshot_blocks(directory.path(), |_| {}).unwrap(),
+        }
+        let block_count = copy.ledger.get_chain_state().header.height.0 as usize;
+        assert!(block_count >= 40, "{torn_names:?}: {block_count}");
+        assert_contents(&copy.ledger, &blocks[..block_count]);
+    }
+}
+
+#[test]
+fn a_long_set_history_is_read_if_its_valid_changes_explain_its_length() {
+    let (consortium, directory) = (TestConsortium::new(5, 0), create_directory());
+    let committee = &consortium.committee;
+    let mut ledger = Ledger::open(directory.path(), committee.clone(), build_options()).unwrap();
+    commit_set_change(&mut ledger, &consortium);
+    let (path, padding) = (directory.path().join("validator-sets.json"), " ".repeat(3 << 20));
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("\u{feff}{padding}{text}{padding}")).unwrap();
+    let loaded = kiravale_ledger::load_committee(directory.path(), committee.clone());
+    assert_eq!(loaded.get_number(), 1);
+}
+
 /// Commits the removal of the last of five validators, and returns the state after the seal.
 pub fn commit_set_change(ledger: &mut Ledger, consortium: &TestConsortium) -> Arc<ChainState> {
     let committee = &consortium.committee;

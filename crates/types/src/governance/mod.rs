@@ -3,6 +3,7 @@
 
 mod damage;
 mod entry;
+mod history_length;
 mod member_proof;
 mod proposals;
 mod registry;

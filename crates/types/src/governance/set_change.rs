@@ -90,7 +90,7 @@ impl ValidatorSetHistory {
     pub const VERSION: u8 = 1;
     /// The conventional name of the file.
     pub const FILE_NAME: &str = "validator-sets.json";
-    /// The file grows with every change. This only bounds the memory that an edited one takes.
+    /// The file grows with every change. [`Self::check_file_length`] bounds an edited one.
     pub const MAX_FILE_BYTES: usize = 2 << 30;
 
     /// Returns the changes that led to `committee`.
@@ -108,6 +108,8 @@ impl ValidatorSetHistory {
         if path.try_exists().is_ok_and(|exists| !exists) {
             return Ok(known);
         }
+        Self::check_file_length(path, known.clone())
+            .map_err(|error| FileError { path: path.to_owned(), source: error.into() })?;
         parse_large_text_file(
             path,
             Self::MAX_FILE_BYTES,
