@@ -10,3 +10,13 @@
 | An equivocation whose halves reach different validators | If validators exchanged every vote that they receive, which costs n times the vote traffic. A half that enters a certificate is compared already | `equivocation_whose_halves_reach_different_validators_is_flagged` |
 
 The last two are new features, and are not built.
+
+Two signed lies of validators remain too:
+
+- **A lie only to reads that are dated before a clearance (K51).** No complete fix exists. A reader's first call holds nothing that it learned after the
+  clearance, and the liar can answer with a head from before it. Whoever had the key then could have produced the same exchange, with any nonce. A rule that
+  convicts on it lets them convict the repaired validator again and again. A preliminary read of heads only becomes that first call.
+- **A denial only under another key of the member (K132).** We tried the small fix, which judges the existing receipt by member, in the Python verifier.
+  It found an honest validator of 0.1.0 faulty, whose true answer for one key has the same signed bytes. Validators keep their keys across the upgrade, so
+  any stored receipt of that kind would convict. A safe fix needs a second receipt format and evidence with two member proofs, which no released
+  verifier or replica can decode. It is not built.

@@ -6,7 +6,7 @@
 the revocation, which the key was permitted to read.
 
 **What is fixed.** A validator that starts from an old disk no longer serves the registry, member proofs or an auditor's catch-up (K206).
-A replica whose own key is refused stops serving (K221).
+A replica whose own key is refused stops serving (K221), also if it missed key rotations (K259). One that can authenticate at most f validators counts as cut off.
 
 **Why the rest cannot be.** Take two runs in which a server hears nobody. In the first, the others have stopped, and it must serve a valid key,
 because reads work without a quorum. In the second, they have revoked that key. The server receives the same messages in both, so it gives the same

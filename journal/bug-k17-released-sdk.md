@@ -11,7 +11,7 @@ the request expires.
 that it has read, and ends that stream with `UNAUTHENTICATED`, the only status that the SDK reports. The message names the position of the
 record, or the fault of the trade id. The command of 9913da4 now prints it after 2.6 s.
 
-**Test.** `a_stream_of_the_first_sdk_ends_with_the_outcome_that_it_would_retry` in `crates/node/src/api/tests/authentication.rs`.
+**Test.** `a_stream_of_the_first_sdk_ends_with_the_outcome_that_it_would_retry` in `crates/node/src/api/tests/authentication.rs`. It fails without the fix.
 
 **Cost.** The error also ends the client's other pending submissions, with an unknown outcome. By its code, a client that keeps receiving other
 certificates never counts enough refusals, and retries as before. A stream without credit and without a gRPC library must send `user-agent`.

@@ -14,6 +14,7 @@ pass it. A task does that waiting, because a stream whose caller reads nothing i
 Reading the entry first and charging afterwards was rejected: cancelled calls would escape the budget, which is K75.
 
 **Tests.** `certificate_of_an_exact_retry_does_not_wait_for_the_debt_of_its_member` and `a_retry_passes_the_waiting_lookups_of_its_stream`.
+The second fails if a waiting reply blocks its stream.
 In the original case, the slowest of 58 new records took 0.02 s. The wait has moved into `receive_notice`, so
 `lookups_and_conflicts_of_a_document_are_paced_by_the_read_budget` now awaits that call. Its assertions are unchanged.
 
