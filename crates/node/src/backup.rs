@@ -246,6 +246,9 @@ pub fn restore_backup(
     let directory = DataDirectory::open_as_owner(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");
+    // Without its later sets, the node may find no peer.
+    let committee =
+        std::cmp::max_by_key(committee, directory.load_committee(), |it| it.get_number());
     let OwnKeys { secret: own_key, storage: storage_key } =
         directory.load_keys(&directory.load_committee())?;
     ensure!(
@@ -254,6 +257,8 @@ pub fn restore_backup(
     );
     let ((header, (omitted_entry_count, role)), replaced_paths) =
         replace_state(data_path, |staging_path| {
+            let ledger_path = staging_path.join(DataDirectory::LEDGER_DIRECTORY);
+            store_committee(&Disk::default(), &ledger_path, committee.clone())?;
             copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
                 let omitted_count = ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?;
                 let registry = &ledger.get_chain_state().registry;

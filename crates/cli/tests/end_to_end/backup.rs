@@ -403,3 +403,23 @@ fn verify_accepts_missing_blocks_only_if_a_reboot_preceded_their_sync() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn restore_keeps_the_later_sets_of_its_directory_and_of_the_genesis_file() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &[]);
+    let read_sets =
+        |directory| workspace.read_file(&format!("{directory}/ledger/validator-sets.json"));
+    let sets = read_sets("later/data");
+    workspace.write_file("cluster/validator-sets.json", &sets);
+    let parse_sets = |text: &str| serde_json::from_str::<serde_json::Value>(text).unwrap();
+    for (directory, options) in [
+        ("later/data", ""),
+        ("new", " --key later/data/validator.key --genesis cluster/genesis.json"),
+    ] {
+        workspace
+            .run_command(&format!("restore --backup backup --data-directory {directory}{options}"));
+        assert!(parse_sets(&read_sets(directory)) == parse_sets(&sets), "{directory}");
+        workspace.run_command(&format!("{VERIFY} {directory}"));
+    }
+}
