@@ -79,6 +79,16 @@ def test_corrected_clocks_apply_once_f_plus_one_validators_have_them(cluster: Cl
     assert abs(cluster.measure_ledger_time_lead_s()) < 60
 
 
+@pytest.mark.parametrize("offset_s", [-7200, 7200])
+def test_doctor_measures_a_clock_whose_tokens_are_refused(cluster: Cluster, offset_s: int) -> None:
+    for validator in range(4):
+        cluster.inject_faults(validator, clock_offset_ms=1000 * offset_s)
+    cluster.restart_validators(4, "rm clock.json")
+    wait_until(lambda: run_doctor(cluster, 0)["clock"]["severity"] == "error")
+    measured_offset_ms = int(run_doctor(cluster, 0)["clock"]["message"].split()[3])
+    assert abs(measured_offset_ms / 1000 + offset_s) < 60
+
+
 def test_an_edited_clock_file_is_ignored(cluster: Cluster) -> None:
     slow_clock = "(.filter | .origin_ms, .max_origin_ms) -= 3600000"
     cluster.restart_validators(4, f"jq '{slow_clock}' clock.json > slow; mv slow clock.json")
@@ -103,6 +113,38 @@ def test_ledger_time_that_is_ahead_is_diagnosed_and_has_a_remedy(cluster: Cluste
         wait_until(lambda: "kiravale_optimistic_mode 1\n" in cluster.fetch_endpoint("/metrics"))
 
 
+def check_damage_record(cluster: Cluster, expected_count: int) -> None:
+    """Edits the last payload "original" of validator 0, and waits for its damage record."""
+    cluster.wait_until_voting(0)
+    path = cluster.get_data_directory(0) / "ledger/segments/00000000.segment"
+    with path.open("r+b") as segment:
+        segment.seek(segment.read().rindex(b"original"))
+        segment.write(b"O")
+    command = ["kiravale", "audit", "damage"]
+    wait_until(lambda: cluster.run_command(*command).count("member-0") == expected_count)
+
+
+def test_damage_is_recorded_while_ledger_time_is_ahead_of_all_clocks(cluster: Cluster) -> None:
+    cluster.environment["KIRAVALE_LEDGER_TIME_OFFSET_S"] = str(YEAR_S)
+    cluster.restart_validators(4, f"echo 'ledger_time_offset_s = {YEAR_S}' >> config.toml")
+    cluster.submit_record("LC-1", "original")
+    cluster.restart_validators(4, "sed -i /ledger_time/d config.toml")
+    check_damage_record(cluster, 1)
+
+
+@pytest.mark.parametrize("own_offset_s", [0, 480])
+def test_a_validator_with_another_ledger_time_offset_is_not_ready(
+    cluster: Cluster, own_offset_s: int
+) -> None:
+    cluster.restart_validators(4, "echo 'ledger_time_offset_s = 240' >> config.toml")
+    cluster.restart_validators(1, f"sed -i '/ledger_time/s/240/{own_offset_s}/' config.toml")
+    wait_until(lambda: "ledger_time_offset_s" in cluster.fetch_endpoint("/readyz"))
+    assert "ledger_time_offset_s" in run_doctor(cluster, 0)["validator"]["message"]
+    wait_until(lambda: run_doctor(cluster, 1)["validator"]["severity"] == "ok")
+    cluster.restart_validators(1, "sed -i '/ledger_time/s/=.*/= 240/' config.toml")
+    wait_until(lambda: run_doctor(cluster, 0)["validator"]["severity"] == "ok")
+
+
 def test_the_interval_between_damage_records_follows_ledger_time(cluster: Cluster) -> None:
     def record_damage(offset_s: int, expected_count: int) -> None:
         setting = f"ledger_time_offset_s = {offset_s}"
@@ -110,13 +152,7 @@ def test_the_interval_between_damage_records_follows_ledger_time(cluster: Cluste
         cluster.restart_validators(4, script)
         cluster.environment["KIRAVALE_LEDGER_TIME_OFFSET_S"] = str(offset_s)
         cluster.submit_record("LC-1", "original")
-        cluster.wait_until_voting(0)
-        path = cluster.get_data_directory(0) / "ledger/segments/00000000.segment"
-        with path.open("r+b") as segment:
-            segment.seek(segment.read().rindex(b"original"))
-            segment.write(b"O")
-        command = ["kiravale", "audit", "damage"]
-        wait_until(lambda: cluster.run_command(*command).count("member-0") == expected_count)
+        check_damage_record(cluster, expected_count)
 
     record_damage(YEAR_S, 1)
     record_damage(YEAR_S + 660, 2)

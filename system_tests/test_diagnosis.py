@@ -120,3 +120,12 @@ def test_a_full_index_volume_fails_a_restore_before_any_move(
     """
     devnet.run_command(*mount_shell, script)
     assert os.listdir(path / "vote-log")
+
+
+def test_doctor_finds_that_another_directory_answers_for_a_locked_copy(devnet: Devnet) -> None:
+    path = devnet.stop_devnet_validator(3)
+    devnet.run_script(f"cp -a {path} copy")
+    with devnet.run_validator(3):
+        wait_until(lambda: run_doctor(devnet, 3)["validator"]["severity"] == "ok")
+        script = "flock copy/lock flock copy kiravale doctor --data-directory copy || [ $? = 1 ]"
+        assert "answers from another data directory" in devnet.run_script(script)

@@ -22,6 +22,9 @@ pub struct ValidatorStatus {
     pub wall_clock: Timestamp,
     /// How far the timestamp of its head is ahead of that clock.
     pub ledger_time_lead_ms: u64,
+    /// An opaque value that differs between two processes that run one key, or 0 if it reports none.
+    #[serde(skip)]
+    pub directory_id: u64,
     /// A cumulative histogram of the time from admission to commit since its start, with the
     /// bounds [`kiravale_proto::COMMIT_LATENCY_BOUNDS_MS`].
     #[serde(skip)]
@@ -48,6 +51,7 @@ impl ValidatorStatus {
             ledger_bytes: message.ledger_bytes,
             wall_clock: Timestamp(message.wall_clock_ms),
             ledger_time_lead_ms: message.ledger_time_lead_ms,
+            directory_id: message.directory_id,
             commit_latency_counts: message.commit_latency_counts.clone(),
             core: message.try_into()?,
         })

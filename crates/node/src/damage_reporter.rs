@@ -6,16 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use kiravale_client::Client;
 use kiravale_ledger::{DamageLog, Disk, read_from_device};
+use kiravale_types::Timestamp;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::governance::{DamageRecord, GovernanceEntry};
 use kiravale_types::text_file::MAX_TEXT_FILE_BYTES;
-use kiravale_types::{PublicKey, Timestamp};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::api::Api;
+use crate::governance_submitter::GovernanceSubmitter;
 
 const FILE_NAME: &str = "damage.json";
 const VERSION: u8 = 1;
@@ -100,7 +99,7 @@ impl DamageReporter {
     }
 
     /// Stores and submits the findings. It never returns. A replica can only store them.
-    pub async fn report_findings(self: Arc<Self>, client: Client, own_key: PublicKey, api: Api) {
+    pub async fn report_findings(self: Arc<Self>, submitter: GovernanceSubmitter) {
         let store_findings = async {
             loop {
                 let file = self.file.clone();
@@ -119,21 +118,21 @@ impl DamageReporter {
                     || deferral_count > MAX_DEFERRAL_COUNT
                 {
                     deferral_count = 0;
-                    self.submit_record(&client, &own_key, &api).await;
+                    self.submit_record(&submitter).await;
                 }
             }
         };
         tokio::join!(store_findings, submit_findings);
     }
 
-    async fn submit_record(&self, client: &Client, own_key: &PublicKey, api: &Api) {
+    async fn submit_record(&self, submitter: &GovernanceSubmitter) {
         let Some(record) = self.file.history.lock().unrecorded.clone() else { return };
-        let state = api.get_chain_state();
+        let state = submitter.api.get_chain_state();
         // The interval between records is measured in ledger time.
-        let now = api.get_context().clock.read_block_time().max(state.header.timestamp);
-        let Some(member) = state.registry.find_damage_reporter(own_key, now) else { return };
+        let (own_key, now) = (submitter.key.get_public_key(), submitter.read_ledger_time());
+        let Some(member) = state.registry.find_damage_reporter(&own_key, now) else { return };
         let entry = GovernanceEntry::Damage { member: member.to_owned(), record: record.clone() };
-        match client.submit_governance(&entry).await {
+        match submitter.submit_entry(&entry).await {
             Ok(certificate) => {
                 tracing::warn!(position = %certificate.entry.position, %record, "recorded the damage");
                 // A record that has grown meanwhile is submitted again as a whole.

@@ -183,6 +183,17 @@ impl DataDirectory {
         is_directory_locked(&self.path)
     }
 
+    /// Returns a value that is equal for all paths to this directory, and differs for a copy or on
+    /// another machine.
+    pub(crate) fn compute_id(&self) -> io::Result<u64> {
+        // Without a boot id, the inode still tells most directories apart.
+        let boot_id = crate::clock::read_boot_id().unwrap_or_default();
+        let inode = std::os::unix::fs::MetadataExt::ino(&self.path.metadata()?);
+        let digest =
+            kiravale_types::Digest::hash_value("kiravale/directory-id/v1", &(boot_id, inode));
+        Ok(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+    }
+
     /// Extends the lock to the subdirectories that were created or replaced since it was taken.
     pub(crate) fn lock_subdirectories(&self) -> Result<()> {
         self.lock.iter().try_for_each(DirectoryLock::lock_subdirectories)

@@ -16,6 +16,7 @@ mod doctor;
 mod driver;
 #[cfg(feature = "fault-injection")]
 mod faults;
+mod governance_submitter;
 mod identity_files;
 mod instance;
 mod key_replacement;

@@ -150,7 +150,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             lane_rate_bytes_s: 0,
             reserved_rate_bytes_s: 0,
             is_overloaded: message.is_overloaded,
-            has_wrong_clock: false,
+            has_wrong_clock: message.has_wrong_clock,
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,

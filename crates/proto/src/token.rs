@@ -42,6 +42,14 @@ pub enum TokenError {
     Expiry { expires_at: Timestamp, now: Timestamp },
 }
 
+impl TokenError {
+    /// Returns `now` of the [`TokenError::Expiry`] whose text is `message`.
+    pub fn parse_validator_time(message: &str) -> Option<Timestamp> {
+        let (_, suffix) = message.split_once("expected within one hour after ")?;
+        suffix.split_once(';')?.0.parse().ok().map(Timestamp)
+    }
+}
+
 impl Signable for AccessClaims {
     const DOMAIN: &str = "kiravale/access-token/v1";
 }

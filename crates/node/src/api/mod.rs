@@ -66,6 +66,8 @@ pub struct ApiContext {
     pub key: SecretKey,
     /// Links its retired keys to `key`.
     pub key_succession: KeySuccession,
+    /// The id of its data directory.
+    pub directory_id: u64,
     /// Its clock.
     pub clock: Arc<WallClock>,
     /// Its ledger.

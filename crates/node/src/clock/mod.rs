@@ -69,7 +69,7 @@ struct ClockFile {
 
 impl ClockFile {
     fn new(filter: StepFilter, key: &StorageKey) -> io::Result<Self> {
-        let boot_id = fs::read_to_string(BOOT_ID_PATH)?;
+        let boot_id = read_boot_id()?;
         let key = key.derive_key("kiravale/clock-file/v1", &boot_id);
         let mac = key.compute_mac(0, &[format_json(&filter).as_bytes()]);
         Ok(Self { version: FILE_VERSION, boot_id, filter, mac })
@@ -180,6 +180,10 @@ impl WallClock {
         );
         time
     }
+}
+
+pub(crate) fn read_boot_id() -> io::Result<String> {
+    fs::read_to_string(BOOT_ID_PATH)
 }
 
 fn read_boot_clock_ms() -> i64 {

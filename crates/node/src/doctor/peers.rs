@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use kiravale_client::{Client, ClientConfig, Consortium, ValidatorStatus};
+use kiravale_client::{Client, ClientConfig, Consortium, Error, ValidatorStatus};
 use kiravale_network::resolver::resolve_address;
 use kiravale_network::socket::connect_stream;
+use kiravale_proto::TokenError;
 use kiravale_types::{CommitteeMember, Timestamp, ValidatorIndex};
 use tokio::time::timeout;
 
 use super::{Finding, Severity, Subject};
+use crate::DataDirectory;
 use crate::clock::{MAX_STEP_MS, STEP_ADVICE};
 use crate::monitoring::{MAX_LEDGER_TIME_LEAD, check_readiness};
 
@@ -61,7 +63,7 @@ async fn check_validator_set(
     let probes = join_all(probes).await;
     let mut findings = Vec::new();
     if let Some(index) = own_index.map(ValidatorIndex::as_usize) {
-        let state = check_own_state(directory.is_locked()?, index, &probes[index]);
+        let state = check_own_state(directory, index, &probes[index]);
         findings.push(Finding::new("validator", state));
     }
     let running_index = own_index.map(ValidatorIndex::as_usize).filter(|&it| probes[it].is_ok());
@@ -71,7 +73,7 @@ async fn check_validator_set(
     for (&(index, member), probe) in
         members.iter().zip(&probes).filter(|it| Some(it.0.0) != *own_index)
     {
-        clock_offsets_ms.extend(probe.iter().map(|probe| probe.clock_offset_ms));
+        clock_offsets_ms.extend(find_clock_offset_ms(probe));
         let misses_own = |probe: &Probe| {
             running_index.and_then(|it| probe.status.peers.get(it)).is_some_and(|it| !it.is_alive)
         };
@@ -126,21 +128,33 @@ async fn probe_validator(
     Ok(Probe { clock_offset_ms: local_time_ms.wrapping_sub(status.wall_clock.0) as i64, status })
 }
 
+/// A validator refuses the token of a caller whose clock is far off, and then states its own time.
+fn find_clock_offset_ms(probe: &Result<Probe>) -> Option<i64> {
+    let error = match probe {
+        Ok(probe) => return Some(probe.clock_offset_ms),
+        Err(error) => error,
+    };
+    let Error::Unauthenticated { message, .. } = error.downcast_ref()? else { return None };
+    let peer_time = TokenError::parse_validator_time(message)?;
+    Some(Timestamp::read_system_clock().0.wrapping_sub(peer_time.0) as i64)
+}
+
 fn check_own_state(
-    is_running: bool,
+    directory: &DataDirectory,
     own_index: usize,
     probe: &Result<Probe>,
 ) -> Result<(Severity, String)> {
-    let status = match (is_running, probe) {
+    let own_ids = [0, directory.compute_id()?];
+    let status = match (directory.is_locked()?, probe) {
         (false, Err(_)) => return Ok((Severity::Warning, "it is not running".to_owned())),
-        (false, Ok(_)) => {
+        (is_running, Ok(probe)) if !is_running || !own_ids.contains(&probe.status.directory_id) => {
             bail!("its key answers from another data directory; never run a key twice")
         }
         (true, Err(error)) => bail!("it runs, but not at its public addresses: {error:#}"),
-        (true, Ok(Probe { clock_offset_ms, .. })) if *clock_offset_ms > MAX_STEP_MS => {
+        (_, Ok(Probe { clock_offset_ms, .. })) if *clock_offset_ms > MAX_STEP_MS => {
             bail!("it holds back a clock step of {clock_offset_ms} ms; {STEP_ADVICE}")
         }
-        (true, Ok(probe)) => &probe.status,
+        (_, Ok(probe)) => &probe.status,
     };
     if status.peers.get(own_index).is_some_and(|peer| peer.is_flagged) {
         bail!("committed evidence flags it; see docs/runbooks.md");

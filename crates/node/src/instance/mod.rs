@@ -35,6 +35,7 @@ use crate::driver::log_thread::LogQueue;
 use crate::driver::peer_input::PeerInput;
 #[cfg(feature = "fault-injection")]
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
+use crate::governance_submitter::GovernanceSubmitter;
 use crate::identity_files::IdentityFiles;
 use crate::key_replacement::load_key_succession;
 use crate::log_recovery::is_log_upgraded;
@@ -145,6 +146,7 @@ impl Instance {
             transport: (!is_follower).then(|| transport.clone()),
             link_mbit_s: directory.config.get_uplink_mbit_s(),
             read_limits: directory.config.get_read_limits(),
+            directory_id: directory.compute_id()?,
             trade_index: trade_index.clone(),
         });
         #[cfg(feature = "fault-injection")]
@@ -174,7 +176,7 @@ impl Instance {
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let log_queue = Arc::<LogQueue>::default();
-        let client = create_client(consortium.clone(), key, &directory.config)?;
+        let client = create_client(consortium.clone(), key)?;
         tokio::spawn(clock.clone().track_steps(
             directory.path.clone(),
             keys.storage.clone(),
@@ -246,9 +248,11 @@ impl Instance {
             state: Default::default(),
         });
         instance.spawn_integrity_threads(integrity.clone(), lost_positions)?;
-        tokio::spawn(submit_matches(client.clone(), key.get_public_key(), api.clone(), integrity));
+        let submitter =
+            GovernanceSubmitter { client: client.clone(), key: key.clone(), api: api.clone() };
+        tokio::spawn(submit_matches(submitter.clone(), integrity));
         let reporter = environment.monitor.damage_reporter.clone();
-        tokio::spawn(reporter.report_findings(client.clone(), key.get_public_key(), api.clone()));
+        tokio::spawn(reporter.report_findings(submitter));
         let discovery = SetDiscovery::new(directory, committee.clone(), key, client);
         transport.attach_set_exchange(discovery.exchange.clone());
         let watcher = SetWatcher {

@@ -69,7 +69,7 @@ pub(super) fn open_ledger(
         };
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let key = directory.load_keys(&committee)?.secret;
-        let client = create_client(consortium, &key, &directory.config)?;
+        let client = create_client(consortium, &key)?;
         let discovery = SetDiscovery::new(directory, committee, &key, client);
         let _ = runtime.block_on(timeout(DISCOVERY_TIMEOUT, discovery.wait_for_change(|_| true)));
         committee = discovery.get_newest_set();

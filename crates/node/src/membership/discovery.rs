@@ -128,8 +128,7 @@ impl SetDiscovery {
         match (route, next_key) {
             (Route::Api, _) => self.client.select_validator(peer).fetch_set_changes().await?,
             (Route::ApiWithNextKey, Some(key)) => {
-                let client =
-                    create_client(self.client.get_consortium().clone(), &key, &self.config)?;
+                let client = create_client(self.client.get_consortium().clone(), &key)?;
                 client.select_validator(peer).fetch_set_changes().await?;
             }
             (Route::PeerPort, _) if !self.config.is_replica => {
@@ -173,7 +172,7 @@ mod tests {
             committee,
             data_directory: directory.path().to_owned(),
             public_key: keys[0].get_public_key(),
-            client: create_client(consortium, &keys[0], &config).unwrap(),
+            client: create_client(consortium, &keys[0]).unwrap(),
             config,
         };
         tokio::spawn(async move { discovery.wait_for_change(|it| it == peer).await });

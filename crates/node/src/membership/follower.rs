@@ -152,6 +152,7 @@ mod tests {
             transport: None,
             link_mbit_s: config.get_uplink_mbit_s(),
             read_limits: config.get_read_limits(),
+            directory_id: 0,
             trade_index: TradeIndex::open(&path.join("index"), StorageKey::PUBLIC, 64)
                 .unwrap()
                 .into(),
@@ -167,7 +168,7 @@ mod tests {
             checks,
         };
         let (queue, jobs) = (Arc::new(LedgerQueue::default()), ledger_thread.append_jobs.clone());
-        let client = create_client(Consortium::new(fixture.genesis.clone()), key, &config).unwrap();
+        let client = create_client(Consortium::new(fixture.genesis.clone()), key).unwrap();
         let serving_height = Arc::new(Some(Height(1)).into());
         let follower = Follower { client, runtime: Handle::current(), serving_height };
         let (thread_queue, thread_jobs) = (queue.clone(), jobs.clone());

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kiravale_client::Client;
 use kiravale_ledger::CheckReport;
-use kiravale_types::PublicKey;
 use kiravale_types::governance::GovernanceEntry;
 use tokio::time::sleep;
 
 use crate::api::Api;
 use crate::driver::integrity::IntegrityContext;
+use crate::governance_submitter::GovernanceSubmitter;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay after a submission, in which the ledger normally receives the entry.
@@ -19,23 +19,23 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_LAG: Duration = Duration::from_secs(5);
 
 /// Re-reads the whole ledger (S1) and submits a Match whenever the registry awaits one from
-/// `own_key`. It never returns.
+/// the key of `submitter`. It never returns.
 pub(crate) async fn submit_matches(
-    client: Client,
-    own_key: PublicKey,
-    api: Api,
+    submitter: GovernanceSubmitter,
     integrity: Arc<IntegrityContext>,
 ) {
+    let GovernanceSubmitter { client, key, api } = &submitter;
+    let own_key = key.get_public_key();
     loop {
         sleep(CHECK_INTERVAL).await;
         let is_awaited = || api.get_chain_state().registry.find_match_height(&own_key).is_some();
-        if !is_awaited() || !is_caught_up(&client, &api).await || !is_awaited() {
+        if !is_awaited() || !is_caught_up(client, api).await || !is_awaited() {
             continue;
         }
         let integrity = integrity.clone();
         let check = tokio::task::spawn_blocking(move || integrity.check_whole_ledger());
         let Ok(Some(CheckReport { height, head, .. })) = check.await else { continue };
-        match client.submit_governance(&GovernanceEntry::Match { height, head }).await {
+        match submitter.submit_entry(&GovernanceEntry::Match { height, head }).await {
             Ok(certificate) => {
                 tracing::info!(%height, position = %certificate.entry.position, "recorded a Match");
             }

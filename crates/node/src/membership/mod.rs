@@ -27,7 +27,6 @@ use tokio::time::sleep;
 pub(crate) use self::discovery::SetDiscovery;
 pub(crate) use self::follower::{Follower, build_follower_status};
 pub(crate) use self::ledger_match::submit_matches;
-use crate::NodeConfig;
 use crate::api::Api;
 use crate::core_handle::CoreHandle;
 
@@ -49,14 +48,8 @@ pub(crate) struct SetWatcher {
 }
 
 /// Returns a client that calls the validators of `consortium` with a validator's key.
-pub(crate) fn create_client(
-    consortium: Arc<Consortium>,
-    key: &SecretKey,
-    config: &NodeConfig,
-) -> Result<Client> {
-    let mut client_config = ClientConfig::default();
-    client_config.request_lifetime += config.get_ledger_time_offset();
-    Ok(Client::new(consortium, Arc::new(key.clone()), client_config)?)
+pub(crate) fn create_client(consortium: Arc<Consortium>, key: &SecretKey) -> Result<Client> {
+    Ok(Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?)
 }
 
 impl SetWatcher {

@@ -68,6 +68,9 @@ pub(crate) fn check_readiness(
     status: &Status,
     ledger_time_lead: Duration,
 ) -> Result<(), &'static str> {
+    if status.has_wrong_clock {
+        return Err("its clock or its ledger_time_offset_s is over 10 s from that of its peers");
+    }
     if ledger_time_lead > MAX_LEDGER_TIME_LEAD {
         return Err("ledger time is over 5 minutes ahead of its clock");
     }

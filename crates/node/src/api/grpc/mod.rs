@@ -211,6 +211,8 @@ impl Handlers {
             is_overloaded: self.flow_control.is_overloaded(&status),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             suspended: suspended.iter().map(|index| index.0.into()).collect(),
+            has_wrong_clock: status.has_wrong_clock,
+            directory_id: self.context.directory_id,
             wall_clock_ms: self.context.clock.read_time().time.0,
             ledger_time_lead_ms: self.get_ledger_time_lead().as_millis() as u64,
             commit_latency_counts: core.metrics.get_commit_latency_counts(),

@@ -211,6 +211,7 @@ impl FakeValidator {
             transport: None,
             link_mbit_s: crate::NodeConfig::default().get_uplink_mbit_s(),
             read_limits: crate::NodeConfig::default().get_read_limits(),
+            directory_id: 0,
             trade_index: Arc::new(
                 TradeIndex::open(&index_path, kiravale_ledger::StorageKey::PUBLIC, 64).unwrap(),
             ),
