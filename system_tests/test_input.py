@@ -9,6 +9,7 @@ import zipfile
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
+from pathlib import Path
 from uuid import UUID, uuid4
 
 import pytest
@@ -267,6 +268,25 @@ def test_standard_input_may_be_a_socket(trade: Trade) -> None:
     with receiver:
         subprocess.check_call(command, stdin=receiver.fileno(), env=environment, timeout=TIMEOUT_S)
     assert trade.count_entries() == 1
+
+
+@pytest.mark.parametrize("options", ["", "--matching-rows=new"])
+@pytest.mark.parametrize("shared_payload", ["loaded", "a\nb"], ids=ascii)
+def test_concurrent_files_with_a_shared_row_keep_their_order(
+    trade: Trade, options: str, shared_payload: str
+) -> None:
+    shared_rows = [{"payload": "issued", "request_id": str(uuid4())}, {"payload": shared_payload}]
+
+    def list_positions(file_index: int) -> list[int]:
+        path = trade.write_json_file(*shared_rows, {"payload": str(file_index)})
+        command = f"kiravale submit --file={path} --results-output={path}.results"
+        trade.devnet.run_script(f"{command} {options} || {command} --matching-rows=new")
+        results = map(json.loads, Path(f"{path}.results").read_text().splitlines())
+        return [it["position"] for it in sorted(results, key=lambda it: it["line"])]
+
+    with ThreadPoolExecutor(4) as pool:
+        assert all(it == sorted(it) for it in list(pool.map(list_positions, range(4))))
+    assert trade.count_entries() == 9
 
 
 def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:

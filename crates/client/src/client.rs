@@ -20,7 +20,7 @@ use tokio::task::{unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
-use crate::ordering::{ChainKey, Chains, Dependency};
+use crate::ordering::{ChainKey, Chains, Dependency, RowOptions};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::record_file::FileId;
@@ -157,8 +157,22 @@ impl Client {
         if is_recorded {
             return self.queue_unordered_record(record, Some(file_id)).await;
         }
+        self.queue_row(record, RowOptions { file_id, needs_own_record: false }).await
+    }
+
+    /// Like [`Client::start_row_submission`], for an unrecorded row that no other file's record
+    /// replaces. If its certificate lacks the tag of `file_id`, the later rows of its trade fail.
+    pub async fn start_own_row_submission(
+        &self,
+        record: Record,
+        file_id: FileId,
+    ) -> Result<Submission, Error> {
+        self.queue_row(record, RowOptions { file_id, needs_own_record: true }).await
+    }
+
+    async fn queue_row(&self, record: Record, row: RowOptions) -> Result<Submission, Error> {
         let key = Some(record.trade_id.as_str().into());
-        let result = self.queue_ordered_record(&key, record, Some(file_id)).await;
+        let result = self.queue_ordered_record(&key, record, Some(row)).await;
         result.or_else(|outcome| self.return_outcome(&key, outcome))
     }
 
@@ -198,8 +212,9 @@ impl Client {
         &self,
         key: &ChainKey,
         record: Record,
-        file_id: Option<FileId>,
+        row: Option<RowOptions>,
     ) -> Result<Submission, Outcome> {
+        let file_id = row.map(|row| row.file_id);
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
         let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
@@ -208,7 +223,7 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, record.request_id, file_id.map(FileId::get_label), caller)
+            chains.add_call(key, record.request_id, row, caller)
         };
         let Some(entry) = entry else {
             permit.set(MaybeDone::Gone);

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kiravale_types::{CommitCertificate, Request, RequestId};
+use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::failed_calls::{ErrorReceipt, FailedCalls, TaskId};
 use crate::Error;
 use crate::outcome::Outcome;
+use crate::record_file::FileId;
 use crate::submission::Job;
 
 #[derive(Default)]
@@ -31,8 +32,7 @@ pub(super) struct Chain {
 
 struct Entry {
     request_id: RequestId,
-    /// That of its file.
-    label: Option<RequestId>,
+    row: Option<RowOptions>,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
@@ -57,6 +57,14 @@ pub(crate) struct Dependency {
     pub hint: Option<RequestId>,
 }
 
+/// The properties of an entry that is a row of a file.
+#[derive(Clone, Copy)]
+pub(crate) struct RowOptions {
+    pub file_id: FileId,
+    /// Whether another file's record with this id is another event, which no later row may follow.
+    pub needs_own_record: bool,
+}
+
 pub(super) struct SignedRequest {
     pub request: Request,
     pub _permit: OwnedSemaphorePermit,
@@ -72,6 +80,13 @@ struct Failure {
     is_returned: bool,
     /// Whether it replaced a failure of a later entry that the caller could still receive.
     has_unread_successor: bool,
+}
+
+impl Entry {
+    /// Returns whether the record that has this id and `expires_at` counts for this entry.
+    fn accepts_record(&self, expires_at: Timestamp) -> bool {
+        self.row.is_none_or(|row| !row.needs_own_record || row.file_id.has_tagged(expires_at))
+    }
 }
 
 impl Failure {
@@ -157,13 +172,13 @@ impl Chain {
         &mut self,
         number: u64,
         request_id: RequestId,
-        label: Option<RequestId>,
+        row: Option<RowOptions>,
         caller: oneshot::Sender<Outcome>,
     ) {
         let entry = Entry {
             request_id,
-            label,
-            dependency: self.attach_entry(number, request_id, label),
+            row,
+            dependency: self.attach_entry(number, request_id, row),
             revision: 0,
             successor: None,
             is_recorded: false,
@@ -184,8 +199,9 @@ impl Chain {
         &mut self,
         number: u64,
         request_id: RequestId,
-        label: Option<RequestId>,
+        row: Option<RowOptions>,
     ) -> Dependency {
+        let label = row.map(|row| row.file_id.get_label());
         let mut earlier = self.entries.range_mut(..number).rev().map(|(_, entry)| entry);
         let Some(predecessor) = earlier.find(|entry| !entry.is_recorded) else {
             let recorded_id =
@@ -222,11 +238,16 @@ impl Chain {
         None
     }
 
-    /// Removes an entry and, unless its id is recorded, all later ones.
+    /// Removes an entry and, unless it is recorded, all later ones.
     pub fn complete_entry(&mut self, number: u64, result: Result<CommitCertificate, Error>) {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
         let error = match &result {
+            Ok(certificate)
+                if !entry.accepts_record(certificate.entry.request.get_expires_at()) =>
+            {
+                Error::PredecessorFailed
+            }
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
             }
@@ -251,7 +272,8 @@ impl Chain {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
         };
-        self.send_outcome(entry, self.build_error_outcome(error));
+        let outcome = if result.is_ok() { result.into() } else { self.build_error_outcome(error) };
+        self.send_outcome(entry, outcome);
         for successor in self.entries.split_off(&number).into_values() {
             self.send_outcome(successor, self.build_error_outcome(successor_error.clone()));
         }
@@ -266,7 +288,7 @@ impl Chain {
     ) {
         self.last_recorded_id = Some(entry.request_id);
         // A file repeats no row.
-        if entry.label.is_none() {
+        if entry.row.is_none() {
             self.failed_calls.lock().add_recorded_id(entry.request_id);
         }
         let is_broken = |number: &u64| {
@@ -295,9 +317,11 @@ impl Chain {
         entries.map(|(_, entry)| entry.request_id).collect()
     }
 
-    pub fn mark_recorded(&mut self, request_id: &RequestId) {
+    pub fn mark_recorded(&mut self, request_id: &RequestId, expires_at: Timestamp) {
         if let Some(&number) = self.numbers.get(request_id) {
-            self.entries.entry(number).and_modify(|entry| entry.is_recorded = true);
+            self.entries
+                .entry(number)
+                .and_modify(|entry| entry.is_recorded = entry.accepts_record(expires_at));
         }
     }
 
@@ -310,7 +334,7 @@ impl Chain {
             if entry.is_recorded {
                 continue;
             }
-            let dependency = self.attach_entry(number, entry.request_id, entry.label);
+            let dependency = self.attach_entry(number, entry.request_id, entry.row);
             let entry = self.entries.get_mut(&number).expect("it was found above");
             (entry.dependency, entry.is_sent) = (dependency, false);
             entry.revision += 1;

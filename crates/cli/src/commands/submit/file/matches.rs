@@ -8,7 +8,7 @@ mod released_copies;
 use std::fmt;
 use std::pin::pin;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::TryStreamExt;
 use kiravale_client::RequestOrigin;
 use kiravale_client::record_file::{FileId, OwnRows, RowError};
@@ -204,6 +204,25 @@ impl<'a> Matches<'a> {
 
     pub fn is_recorded(&self, index: usize) -> bool {
         !matches!(self.states[index], RowState::Absent | RowState::Scoped { is_recorded: false })
+    }
+
+    /// Returns whether the row at `index` is unrecorded, and another file's record cannot replace it.
+    pub fn needs_own_record(&self, index: usize) -> bool {
+        self.file.rows[index].has_derived_id
+            && self.meaning != Some(MatchMeaning::Existing)
+            && !self.is_recorded(index)
+    }
+
+    /// Fails if `request`, which has the id of the row at `index`, does not record that row.
+    pub fn check_certified_row(&self, index: usize, request: &Request) -> Result<()> {
+        ensure!(
+            !self.needs_own_record(index) || self.file_id.has_tagged(request.get_expires_at()),
+            "line {}: an identical row was recorded from another file during this run\n{}",
+            self.file.rows[index].line_number,
+            self.meaning
+                .map_or(MATCH_ADVICE, |_| "Repeat the command to record the remaining rows."),
+        );
+        Ok(())
     }
 
     /// Takes the request in the certificate of the row at `index`.

@@ -21,6 +21,7 @@ use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
+use tokio::task::unconstrained;
 
 use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file, read_rows};
 use self::matches::Matches;
@@ -63,6 +64,7 @@ struct RowJob {
     index: usize,
     record: Record,
     is_recorded: bool,
+    needs_own_record: bool,
     /// Whether a record with other line ends is the same row, and so no conflict.
     ignores_line_ends: bool,
     assignment: Assignment,
@@ -116,7 +118,7 @@ pub async fn submit_file(
     if result.is_ok() {
         matches.check_rerun().map_err(report_refusal)?;
     }
-    // Another file, submitted at the same time, may have recorded a row since the look-up.
+    // Another file with the same tag may have recorded a row since the look-up.
     let result = result.and_then(|()| matches.check_ambiguity());
     result.with_context(|| {
         format!(
@@ -180,6 +182,7 @@ async fn submit_rows(
                 index,
                 record,
                 is_recorded: matches.is_recorded(index),
+                needs_own_record: matches.needs_own_record(index),
                 ignores_line_ends: is_text,
                 assignment,
             });
@@ -191,6 +194,7 @@ async fn submit_rows(
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
         if let Ok(certificate) = &outcome {
+            matches.check_certified_row(index, &certificate.entry.request)?;
             matches.add_certified_row(index, &certificate.entry.request);
         }
         handle_outcome(match outcome {
@@ -237,15 +241,26 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, is_recorded, ignores_line_ends, assignment }) = rows.recv() => {
+            Some(job) = rows.recv() => {
+                let RowJob { index, record, is_recorded, ignores_line_ends, assignment, .. } = job;
                 let text_record = ignores_line_ends.then(|| record.clone());
-                match client.start_row_submission(record, file_id, is_recorded).await {
+                let result = match job.needs_own_record {
+                    true => client.start_own_row_submission(record, file_id).await,
+                    false => client.start_row_submission(record, file_id, is_recorded).await,
+                };
+                match result {
                     Ok(submission) => {
                         let submission = submission.map(|it| ignore_line_ends(it, text_record));
                         submissions.push(submission.map(move |it| (index, assignment, it)));
                         continue;
                     }
-                    Err(error) => (index, assignment, Err(error)),
+                    Err(error) => {
+                        // An earlier row's outcome may name the cause.
+                        while let Some(Some(it)) = unconstrained(submissions.next()).now_or_never() {
+                            let _ = outcomes.send(it);
+                        }
+                        (index, assignment, Err(error))
+                    }
                 }
             }
             else => return,
