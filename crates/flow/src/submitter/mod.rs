@@ -99,8 +99,8 @@ pub struct Submitter<T> {
     /// hedge at once.
     request_timeout: Duration,
     probe: Option<Probe>,
-    /// The changes of validator that timeouts have caused since the last timely certificate. From
-    /// the third on each doubles the timeouts, because the cause may be the client's own link.
+    /// The changes of validator that timeouts have caused since the last timely certificate or
+    /// refusal. From the third on each doubles the timeouts: the cause may be the client's own link.
     timeout_count: u32,
     expiry_query_count: usize,
     is_checking_home: bool,
@@ -200,6 +200,10 @@ impl<T: PendingRequest> Submitter<T> {
             (Reply::Unconfirmed, _) => self.queue.mark_rejected(sequence),
             (Reply::Rejected, _) => self.handle_failure(validator, now),
             (Reply::Refused { cause, retry_after, alternatives }, _) => {
+                // Without a quorum no certificate can show that the client's own link is fast.
+                if cause.is_failure() && self.is_timely(sequence, now) {
+                    self.timeout_count = 0;
+                }
                 let is_current = self.current == Some(validator);
                 self.queue.requeue_request(sequence, is_current && !cause.is_failure());
                 if is_current && cause.is_failure() {
@@ -319,11 +323,10 @@ impl<T: PendingRequest> Submitter<T> {
         sequence: u64,
         now: Duration,
     ) -> Option<T> {
-        let holder = self.queue.get_holder(sequence);
+        let is_timely = self.is_timely(sequence, now);
         let sent_bytes = self.queue.get_sent_bytes();
         let request = self.queue.remove_request(sequence)?;
         let uploaded_bytes = sent_bytes - self.queue.get_sent_bytes();
-        let is_timely = holder.is_some_and(|it| now < it.since + self.config.response_timeout);
         self.upload_window.record_certificate(uploaded_bytes, is_timely);
         if is_timely {
             self.timeout_count = 0;
@@ -333,6 +336,12 @@ impl<T: PendingRequest> Submitter<T> {
         }
         self.router.record_certificate();
         Some(request)
+    }
+
+    fn is_timely(&self, sequence: u64, now: Duration) -> bool {
+        self.queue
+            .get_holder(sequence)
+            .is_some_and(|it| now < it.since + self.config.response_timeout)
     }
 
     fn scale_timeout(&self, timeout: Duration) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{Action, ClientMessage, Credit, Reply, Submitter};
+use kiravale_flow::{Action, ClientMessage, Credit, RefusalCause, Reply, Submitter};
 use kiravale_types::{Timestamp, ValidatorIndex};
 
 use crate::model::{Behavior, Model, Request, create_submitter};
@@ -187,6 +187,30 @@ fn client_stays_if_another_validator_is_about_as_slow_to_answer() {
     assert_eq!(poll_at(&mut submitter, 1100), []);
     submitter.handle_credit(HOME, CREDIT, Duration::from_millis(1150));
     assert_eq!(poll_at(&mut submitter, 1195), []);
+}
+
+/// Without a quorum the running validators refuse, so the client meets every hung one.
+#[test]
+fn hung_validators_do_not_extend_the_timeouts_while_others_refuse_in_time() {
+    let (mut submitter, mut refused_at_ms) = (create_submitter(0, 31, 0), 0);
+    submitter.push_request(Request { index: 0, byte_count: 700 });
+    for time_ms in (0..120_000).step_by(10) {
+        let now = Duration::from_millis(time_ms);
+        for action in poll_at(&mut submitter, time_ms) {
+            let Action::Send(validator @ ValidatorIndex(..20), message) = action else { continue };
+            submitter.handle_credit(validator, CREDIT, now);
+            if let ClientMessage::Request { tag } = message {
+                let (cause, retry_after) = (RefusalCause::NoQuorum, Duration::from_secs(2));
+                let reply = Reply::Refused { cause, retry_after, alternatives: Vec::new() };
+                submitter.handle_reply(validator, tag, reply, now);
+                refused_at_ms = time_ms;
+            }
+        }
+        assert!(
+            time_ms < refused_at_ms + 5000,
+            "no running validator has it since {refused_at_ms} ms"
+        );
+    }
 }
 
 #[test]
