@@ -1,11 +1,12 @@
 //! The client of one key.
 
+use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{MaybeDone, maybe_done, pending};
+use futures::future::{maybe_done, poll_immediate};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::limits::MAX_HINT_COUNT;
@@ -16,7 +17,7 @@ use kiravale_types::{
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::coop::consume_budget;
-use tokio::task::{unconstrained, yield_now};
+use tokio::task::{JoinSet, unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
@@ -208,6 +209,24 @@ impl Client {
         Ok(self.queue_job(self.sign_record(record, None, file_id).await?, permit))
     }
 
+    /// Polls `future` once, and then in a task until this call is dropped. Otherwise a call that is no
+    /// longer polled would block its chain. It returns `None` at a shutdown.
+    async fn continue_in_task<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Option<T> {
+        let mut future = Box::pin(future);
+        if let Some(output) = poll_immediate(&mut future).await {
+            return Some(output);
+        }
+        let mut task = JoinSet::new();
+        task.spawn_on(future, &self.0.chains.runtime);
+        match task.join_next().await? {
+            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+            result => result.ok(),
+        }
+    }
+
     async fn queue_ordered_record(
         &self,
         key: &ChainKey,
@@ -218,7 +237,7 @@ impl Client {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
         let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
-        let mut permit = pin!(maybe_done(unconstrained(capacity.clone().acquire_owned())));
+        let mut permit = Box::pin(maybe_done(unconstrained(capacity.clone().acquire_owned())));
         let entry = {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
@@ -226,7 +245,7 @@ impl Client {
             chains.add_call(key, record.request_id, row, caller)
         };
         let Some(entry) = entry else {
-            permit.set(MaybeDone::Gone);
+            drop(permit);
             return match submission.outcome.try_recv() {
                 Ok(outcome) if outcome.is_observed.is_some() => {
                     // A caller that retries at once must not starve the task that ends the failure.
@@ -240,29 +259,45 @@ impl Client {
                 Err(_) => Ok(Submission { retried_record: Some(record), ..submission }),
             };
         };
-        let signing = async {
+        // Dropping this call must fail its entry at once, so the task does not own that.
+        let (entry, client) = (Arc::new(Mutex::new(Some(entry))), self.clone());
+        let weak_entry = Arc::downgrade(&entry);
+        let mut signing = pin!(self.continue_in_task(async move {
             permit.as_mut().await;
-            let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;
+            let permit = permit.as_mut().take_output()?.ok()?;
             consume_budget().await;
-            // The entry has failed, so `submission` has its outcome.
-            let Some(dependency) = entry.get_dependency() else { return pending().await };
-            Ok((self.sign_record(record, Some(dependency), file_id).await?, permit))
-        };
-        let result = tokio::select! {
+            let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
+            let result = client.sign_record(record, Some(dependency), file_id).await;
+            let (entry, is_signed) = (weak_entry.upgrade()?.lock().take()?, result.is_ok());
+            match result {
+                Ok(request) => entry.set_request(request, permit, &client.0.jobs),
+                Err(error) => entry.complete_entry(Err(error)),
+            }
+            Some(is_signed)
+        }));
+        let is_signed = tokio::select! {
             biased;
-            Ok(outcome) = &mut submission.outcome => return Err(outcome),
-            result = signing => result,
+            Ok(outcome) = &mut submission.outcome => {
+                if entry.lock().is_some() {
+                    return Err(outcome);
+                }
+                submission = outcome.into();
+                signing.await
+            }
+            is_signed = &mut signing => is_signed,
         };
-        match result {
-            Ok((request, permit)) => entry.set_request(request, permit, jobs),
-            Err(error) => {
-                entry.complete_entry(Err(error));
+        match is_signed.flatten() {
+            Some(true) => Ok(submission),
+            Some(false) => {
                 // The calls that were started together with this one begin now, and fail with it.
                 yield_now().await;
-                return Err(submission.await.into());
+                Err(submission.await.into())
+            }
+            None => {
+                drop(entry);
+                Err(submission.outcome.await.unwrap_or_else(|_| Err(Error::Closed).into()))
             }
         }
-        Ok(submission)
     }
 
     /// Converts the outcome of a record that was not queued to the result of its call.

@@ -37,7 +37,7 @@ type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
 
 pub(crate) struct Chains {
     reader: Arc<Reader>,
-    runtime: Handle,
+    pub runtime: Handle,
     signing_permits: Semaphore,
     state: Mutex<State>,
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, try_join_all};
 use kiravale_client::record_file::FileId;
 use kiravale_client::{
@@ -242,6 +243,18 @@ async fn pending_submissions_are_limited() {
     assert!(matches!(second.await, Err(Error::QueueFull(1))));
     wait_for(first).await.unwrap();
     cluster.submit_records(&client, 3).await;
+}
+
+#[tokio::test]
+async fn an_ordered_call_that_is_no_longer_polled_blocks_no_later_one() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { is_ordered: true, max_pending_requests: 1, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let mut calls = [0, 1].map(|index| Box::pin(client.submit(build_record(index))));
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    let last = wait_for(client.submit(build_record(2))).await.unwrap();
+    let earlier = wait_for(try_join_all(calls)).await.unwrap();
+    assert!(earlier.iter().all(|it| it.entry.position < last.entry.position));
 }
 
 /// Never signs the request with `blocked_id`.
