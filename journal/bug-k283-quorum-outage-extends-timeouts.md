@@ -7,7 +7,8 @@
 **Cause.** Every running validator refused, so a client kept changing validators and met the hung ones. Each counted as a sign of a slow link. Only a timely
 certificate reset that count, and an outage has none, so the timeouts grew eightfold.
 
-**Fix.** A timely refusal that makes the client leave resets the count too, because it also shows that the link has carried the request.
+**Fix.** A timely refusal that makes the client leave resets the count too, because it also shows that the link has carried the request. The test still failed with that alone: the
+running validators were avoided, so a probe drew several hung ones in a row. Its second target is now the last validator that has refused.
 
 **Test.** `hung_validators_do_not_extend_the_timeouts_while_others_refuse_in_time`, which failed before.
 

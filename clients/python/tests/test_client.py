@@ -27,6 +27,8 @@ from kiravale import (
     UnauthorizedError,
     format_json,
 )
+from kiravale._stream import Stream
+from kiravale.v1.ledger_pb2 import SubmitResponse
 
 
 def build_record(payload: bytes = b"paid") -> Record:
@@ -152,3 +154,25 @@ def test_key_files_from_openssl_have_the_same_public_key_in_both_implementations
     for path in [encrypted, generate_key("d", "-algorithm", "x25519"), devnet.genesis_path]:
         with pytest.raises(FormatError):
             Signer.read_key_file(path)
+
+
+def test_a_repeated_batch_gets_no_separate_credit_for_each_record(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    records = [Record(EntryKind.PAYMENT_RELEASE, "LC-repeated", b"paid") for _ in range(50)]
+    decode_response, tags = Stream.decode_response, []
+
+    def record_tag(stream: Stream, data: bytes) -> SubmitResponse:
+        response = decode_response(stream, data)
+        tags.append(response.tag)
+        return response
+
+    with devnet.open_client() as client:
+        client.submit_many(records, TIMEOUT_S)
+    monkeypatch.setattr(Stream, "decode_response", record_tag)
+    # The lifetime changes every signature, and the timeout prevents pings.
+    config = ClientConfig(request_lifetime_s=600, response_timeout_s=TIMEOUT_S)
+    with devnet.open_client(config=config) as client:
+        for record in records:
+            client.submit(record, TIMEOUT_S)
+    assert tags.count(0) < len(records) <= len(tags)

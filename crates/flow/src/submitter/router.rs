@@ -32,6 +32,8 @@ pub(super) struct Router {
     avoided: BTreeMap<ValidatorIndex, Backoff>,
     /// The alternatives that the current or the last validator named.
     hints: Vec<ValidatorIndex>,
+    /// The last validator that has refused a request, and so was running.
+    last_refuser: Option<ValidatorIndex>,
     changed_at: Option<Duration>,
     /// No request is sent while it is active. A certificate ends its growth.
     pause: Backoff,
@@ -45,6 +47,7 @@ impl Router {
             validator_count: config.validator_count as u16,
             avoided: BTreeMap::new(),
             hints: Vec::new(),
+            last_refuser: None,
             changed_at: None,
             pause: Backoff::default(),
             rng: Xoshiro256PlusPlus::seed_from_u64(config.seed),
@@ -79,11 +82,13 @@ impl Router {
     ) {
         let (shortest, longest) = REFUSAL_AVOIDANCE.into_inner();
         self.avoid_validator(validator, retry_after.clamp(shortest, longest)..=longest, now);
+        self.last_refuser = Some(validator);
         self.hints = alternatives;
     }
 
     pub fn record_certificate(&mut self) {
         self.pause.reset_duration();
+        self.last_refuser = None;
     }
 
     pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>) {
@@ -120,6 +125,10 @@ impl Router {
         is_first: bool,
         now: Duration,
     ) -> Option<ValidatorIndex> {
+        // Without a quorum the running validators are avoided, which leaves mostly hung ones.
+        if let Some(refuser) = self.last_refuser.take_if(|&mut it| !is_first && is_eligible(it)) {
+            return Some(refuser);
+        }
         let hints = if is_first { self.hints.clone() } else { Vec::new() };
         self.choose_eligible(is_eligible, &hints, now)
     }

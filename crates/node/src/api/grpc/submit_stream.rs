@@ -44,6 +44,7 @@ impl SubmitStream {
             let Some(notice) = self.receive_notice().await else {
                 return self.error.take().map(Err);
             };
+            let is_decision = matches!(notice, Notice::Decided(_));
             let mut response = match self.session.build_outcome(notice).await {
                 Some((_, outcome))
                     if self.is_first_sdk
@@ -53,6 +54,8 @@ impl SubmitStream {
                     continue;
                 }
                 Some((tag, outcome)) => self.encoder.encode_outcome(tag, outcome),
+                // The request is queued again. Clients take a credit for each of many for a flood.
+                None if is_decision => continue,
                 None => v1::SubmitResponse::default(),
             };
             response.credit = self.session.take_credit().map(encode_credit);
