@@ -9,7 +9,14 @@ could therefore not bring it the validator set.
 
 **Test.** `test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer` failed without the fix.
 
-**Cost.** None. Without `vote-log/` too, such a validator still needs a peer's `validator-sets.json` in `ledger/`.
+**Cost.** None.
+
+**Without `vote-log/` too,** no file holds the validator's address. It now listens on `peer_listen_address`, which it ignored while no known set had its key.
+`test_a_rotated_validator_with_empty_disks_is_dialed_by_peers_that_have_moved` failed without that. Without the setting it still needs a peer's `validator-sets.json` in `ledger/`.
+
+**A related delay,** found by reading. A validator that refused the changes to a peer with no proven key took that exchange for complete, and paused for 8 s.
+A peer proves its next key only from 500 ms after its start. Such an exchange now fails, and is repeated after 1 s.
+`changes_pass_in_either_direction_and_only_to_a_key_of_the_newest_set` fails without that.
 
 **Regression.** The model-made core test found that a deleted `ledger/validator-sets.json` was then rewritten without a finding. A start now
 reports a file that lacks the set of the ledger's head. `missing_history_is_a_finding_once_the_ledger_has_a_block_of_the_next_set` failed without that.

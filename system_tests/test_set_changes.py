@@ -155,6 +155,23 @@ def test_a_validator_learns_that_all_peers_have_moved(
         devnet.wait_until_voting(3)
 
 
+def test_a_rotated_validator_with_empty_disks_is_dialed_by_peers_that_have_moved(
+    new_devnet: Devnet, stack: ExitStack
+) -> None:
+    devnet = new_devnet
+    rotate_last_key(devnet)
+    devnet.wait_until_voting(3)
+    path = devnet.stop_devnet_validator(3)
+    for validator in range(3):
+        move_validator(devnet, stack, validator)
+    shutil.rmtree(path / "ledger")
+    shutil.rmtree(path / "vote-log")
+    with (path / "config.toml").open("a") as config:
+        config.write(f'\npeer_listen_address = "{get_first_address(devnet, 3, "peer_address")}"\n')
+    with run_last_validator(devnet):
+        devnet.wait_until_voting(3)
+
+
 def test_a_follower_crosses_a_change_of_addresses(new_devnet: Devnet, stack: ExitStack) -> None:
     devnet = new_devnet
     move_validator(devnet, stack, 0)

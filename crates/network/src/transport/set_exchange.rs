@@ -89,7 +89,7 @@ impl SetExchange {
         let _ = self.newest_set.subscribe().wait_for(|set| set.get_number() > set_number).await;
     }
 
-    /// Performs one exchange with the validator at `peer_address`.
+    /// Performs one exchange with the validator at `peer_address`. It fails if either side stays behind.
     pub async fn dial_peer(&self, peer_address: &str) -> io::Result<()> {
         let mut dialer = self.dialers.lock().remove(peer_address).unwrap_or_default();
         let result = dialer.dial_peer(|it| connect_peer(peer_address.to_owned(), it)).await;
@@ -143,9 +143,12 @@ impl SetExchange {
             committee.find_validator(key).is_some()
                 && key.verify(&peer_binding.get_signing_message(&ledger_id), signature)
         };
-        if peer.set_number < committee.get_number()
-            && peer.proofs.iter().flatten().any(is_authorized)
-        {
+        if peer.set_number < committee.get_number() {
+            if !peer.proofs.iter().flatten().any(is_authorized) {
+                let message =
+                    format!("peer has no key of validator set {}", committee.get_number());
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+            }
             for change in committee.get_changes_after(peer.set_number) {
                 write_value(stream, &change).await?;
             }
@@ -223,8 +226,8 @@ mod tests {
     use crate::transport::handshake::{PeerServices, accept_peer};
     use crate::{Transport, TransportConfig};
 
-    /// Returns once both sides have ended the exchange.
-    async fn connect_pair(dialer: &SetExchange, acceptor: &SetExchange) {
+    /// Returns once both sides have ended the exchange, with the dialer's result.
+    async fn connect_pair(dialer: &SetExchange, acceptor: &SetExchange) -> io::Result<()> {
         let (committee, key) = (acceptor.get_committee(), SecretKey::clone(&acceptor.key));
         let set_exchange = tls::Identity::new(&key).build_set_exchange_server_config();
         let services = PeerServices::new(None, set_exchange);
@@ -234,7 +237,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let accept = async { accept_peer(&transport, &services, listener.accept().await?.0).await };
-        let _ = tokio::join!(dialer.dial_peer(&address), accept);
+        tokio::join!(dialer.dial_peer(&address), accept).0
     }
 
     #[tokio::test]
@@ -252,10 +255,11 @@ mod tests {
                 let ahead = SetExchange::new(third.committee.clone(), SecretKey::generate());
                 let behind = SetExchange::new(first.committee.clone(), key.clone());
                 behind.set_next_key(next_key.cloned());
-                match is_dialer_behind {
+                let result = match is_dialer_behind {
                     true => connect_pair(&behind, &ahead).await,
                     false => connect_pair(&ahead, &behind).await,
-                }
+                };
+                assert_eq!(result.is_ok(), expected_number == 2, "result is {result:?}");
                 assert_eq!(behind.get_committee().get_number(), expected_number);
             }
         }

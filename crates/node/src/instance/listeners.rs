@@ -22,7 +22,7 @@ type Listeners = (Option<TcpListener>, Option<TcpListener>);
 #[error("cannot listen on {0:?}")]
 struct RegisteredAddressError(String);
 
-/// Binds the peer listener, if `committee` has `key`, and the API listener, if an address is known.
+/// Binds each listener whose address is known, but no peer listener for a retired `key` or a replica.
 ///
 /// A retired validator keeps its last API address, because its peers may need the seal from it.
 pub(crate) async fn bind_listeners(
@@ -32,6 +32,10 @@ pub(crate) async fn bind_listeners(
 ) -> Result<Listeners> {
     let descriptor = find_own_descriptor(committee, key);
     let peer_listener = match committee.find_validator(&key.get_public_key()) {
+        // A later set may have the key, and peers that have moved can pass it on only by dialing.
+        None if descriptor.is_none() && !config.is_replica => {
+            bind_address(config.peer_listen_address, None).await?
+        }
         None => None,
         Some(_) => {
             bind_address(config.peer_listen_address, descriptor.map(|it| &it.peer_address)).await?

@@ -21,6 +21,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Event, Message};
+use kiravale_network::Channel;
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::time::sleep;
 
@@ -61,7 +62,10 @@ impl SetWatcher {
         };
         // Peers in another set refuse this one's links, and so seem silent.
         let is_silent = |peer: ValidatorIndex| {
+            let transport = self.api.get_context().transport.as_ref();
             self.core.get_status().peers.get(peer.as_usize()).is_none_or(|peer| !peer.is_alive)
+                // A connected peer is in this set, and further handshakes would add to a congestion.
+                && !transport.is_some_and(|it| it.get_connected_peers(Channel::Control).contains(peer))
         };
         let discovery = async {
             self.discovery.wait_for_change(is_silent).await;
