@@ -16,4 +16,7 @@ mechanisms by the tests of K63 and K67, and the timeout by `test_a_poll_outlasts
 links and one for the start-up query. We tried an exchange without the initial 500 ms, and a download without the first height poll. It then voted after
 5.3, 5.4 and 5.6 s, against 5.5 and 5.6, so we removed both. We assume that peers' own polls had covered the first, and that TCP's slow start took back the
 second. Fewer round trips need one connection that survives both replacements of the instance.
+We later measured what that could gain. In the test's setup at 450 ms, the first commit follows a plain restart by 3.1 to 5.0 s, and one after a missed
+rotation by 6.7 to 7.8 s (four runs each, on a saturated machine). So learning the set and downloading its seal would have to take about two round trips,
+instead of seven. That needs links that open across different sets and unknown keys, which we did not build.
 `test_commits_resume_within_5_s_of_the_start_of_a_distant_validator` is expected to fail.

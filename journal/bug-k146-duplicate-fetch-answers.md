@@ -11,7 +11,7 @@ empties the queue at once. Records now commit 6.8 s after the burst, and one val
 The same repetitions also downloaded, from several holders, the blocks that catch-up was downloading (K71). While f + 1 peers can
 serve that download, batch fetches now pause for 10 s, doubled after each round.
 
-**Tests.** `repeated_frame_is_queued_once_at_its_highest_priority` tests the new queue operation.
+**Tests.** `repeated_frame_is_queued_once_at_its_highest_priority` fails if the queue does not deduplicate. No test covers the call of that operation by the node.
 `batch_fetches_back_off_while_an_honest_peer_can_serve_the_block` fails without the pause, with 172 requests in 60 s.
 
 **Cost.** A scan of the peer's queue for each batch that is sent to one peer.

@@ -12,6 +12,6 @@ Those heights are in memory, so a restart of the validators between the read and
 its height at each auditor's first request.
 
 **Tests.** `an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read` and
-`an_outdated_replica_gets_the_empty_blocks_of_a_read_before_a_restart`. Both fail if those heights are ignored. They do not cover the API's calls that record them.
+`an_outdated_replica_gets_the_empty_blocks_of_a_read_before_a_restart`. Both fail if the heights of reads are ignored. Both fail if those heights are ignored. They do not cover the API's calls that record them.
 
 **Cost.** One more empty block per start of an outdated replica, or of a validator that serves one. It still lags by the empty blocks at the ledger's end.

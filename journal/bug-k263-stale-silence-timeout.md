@@ -1,16 +1,25 @@
-# K263: commits resume late after a long round trip has ended (open)
+# K263: commits resumed late after a long round trip had ended
 
 **Found by.** The model-made test of the consensus fixes.
 
 **Symptom.** With one of four validators down, another had a round trip of 8 s, which ended with its queued packets
 lost. In 8 of 10 runs commits resumed only after 10 to 26 s. A later partition of 8 s cost 7 to 8 s more, against 1 s.
 
-**Cause.** Since K140's fix, a connection's silence timeout is three times the round trip of its handshake, and never
-shrinks. TCP's retransmission timeout is still long, so only a new connection helps.
+**Cause.** Since K140's fix, a connection's silence timeout was three times the round trip of its handshake, and never
+shrank. TCP's retransmission timeout is still long, so only a new connection helps.
 
-**Fix.** None was attempted, for lack of time. The timeout must follow the current round trip, which a session does not
-measure. K140's fix stays, because without it such a link never connects.
+| Fix | Test, which fails without it |
+|---|---|
+| The delay of a session's last acknowledgement bounds its round trip | `silence_timeout_shrinks_after_a_long_round_trip_has_ended` |
+| A stalled connection gets no acknowledgement. After 3 s of silence it measures the round trip with a new TLS handshake, which needs no UDP and passes a proxy | `silent_connections_close_soon_after_a_long_round_trip_has_ended` |
+| By reading: lane chunks that passed a gap counted as input, although only the stalled connection could fill that gap | `unordered_chunks_behind_a_gap_do_not_hide_a_stall_of_tcp` |
 
-**Test.** `silence_timeout_shrinks_after_a_long_round_trip_has_ended` is expected to fail.
+The original case now resumes after 1.0 to 4.1 s in eight runs, and after the later partition in 1.0 s. `links_connect_at_a_round_trip_of_six_seconds`
+is unchanged, and `silence_timeout_stays_long_while_acknowledgements_are_slow` guards the slow path.
 
-**Cost.** None.
+**Cost.** One attempt at a handshake at a time for each silent connection that opened at a round trip over 1 s.
+
+**A neighboring case remains.** All round trips rise gradually to 12 s. Then the queued packets are lost and one validator is killed at once.
+On a saturated machine, with four runs each, commits resumed after 5.4 to 6.6 s with records of 30 KB, and after 4.1 to 4.9 s with small ones.
+Without the loss they took 2.3 to 3.8 s. So the shortest silence timeout, 3.4 s, adds to the recovery from the kill. We did not try a
+shorter one: a healthy connection can be silent for 2 s, and a congested link already closes connections at 3.4 s.
