@@ -9,6 +9,6 @@
 **Fix.** That of [K22](bug-k22-repair-follows-links.md). A read that hangs in the kernel still blocks the scrubber, and
 no probe watches it.
 
-**Test.** `fifo_is_replaced`. It was not run without the fix.
+**Test.** `fifo_is_replaced`. Without `O_NONBLOCK` it hung until we stopped it after 60 s.
 
 **Cost.** None.

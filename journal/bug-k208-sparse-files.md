@@ -12,7 +12,6 @@ a vote log file is read only up to such a hole. The checkpoint and `validator-se
 of zeros. An extended one took 2 GiB before.
 
 **Test.** `holes_in_certificate_files_are_not_read`, `holes_in_the_vote_log_are_not_read` and
-`holes_in_the_checkpoint_and_the_set_history_are_not_read`.
+`holes_in_the_checkpoint_and_the_set_history_are_not_read`. If scans do not skip holes, the first had not ended after 60 s.
 
-**Cost.** Two system calls per scan. A large checkpoint is read up to 2.3 times. One that is extended by other bytes than
-zeros still takes its length in memory, up to 2 GiB.
+**Cost.** Two system calls per scan. [K279](bug-k279-extended-file-memory.md) has since replaced the growing prefixes.

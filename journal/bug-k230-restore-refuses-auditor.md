@@ -15,3 +15,4 @@ lends its configuration only if the role fits.
 **Second case.** The model-made core test interrupted such a restore. The repeated one found a data directory, and kept the validator's
 defaults. It now replaces any configuration that is still the initial one. A backup from before the auditor's addition cannot show the
 role, so `restore` names the settings. `repeated_restore_with_an_added_auditors_key_creates_a_replica` covers both.
+Both tests fail with the two checks of the auditor's role removed.

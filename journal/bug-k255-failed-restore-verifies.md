@@ -7,6 +7,6 @@
 
 **Fix.** `audit verify` and `--from` refuse a ledger directory with no head and no metadata file. The empty ledger of a started validator still verifies.
 
-**Test.** `repeated_restore_with_an_added_auditors_key_creates_a_replica`.
+**Test.** `repeated_restore_with_an_added_auditors_key_creates_a_replica`. It fails with the check removed.
 
 **Cost.** None.

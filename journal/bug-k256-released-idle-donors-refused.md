@@ -8,6 +8,6 @@ Counting them unchecked could lose commits, so the refusal stays.
 **Fix.** The error and the runbook name the missing step: one start of each donor with this release logs its identity, and needs no quorum.
 We ran that on processes with logs of both releases, and the ledger resumed.
 
-**Test.** `reconstructed_logs_resume_a_ledger_that_lost_more_than_f` checks only the message.
+**Test.** `reconstructed_logs_resume_a_ledger_that_lost_more_than_f` checks only the message, and fails without it.
 
 **Cost.** One more step for such donors.
