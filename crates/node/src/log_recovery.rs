@@ -26,6 +26,18 @@ pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) 
     record_upgrade(&Disk::default(), data_path)
 }
 
+/// Replaces a lost log with an empty one. The caller must know that `key` has never voted.
+pub(crate) fn replace_lost_log(disk: &Disk, data_path: &Path, key: &StorageKey) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, recovery) =
+        VoteLog::open_with_filter(disk.clone(), &path, key, || |_: &Bytes| false)?;
+    if let Recovery::Lost(reason) = recovery {
+        log.rotate::<[Bytes; 0]>([])?;
+        tracing::info!(reason, "created a vote log for a key that has never voted");
+    }
+    Ok(())
+}
+
 /// Opens the log of the data directory `data_path`, and returns it with
 /// [`RecoveredState::records`]. A log of a later set than `committee` is an error that holds a
 /// [`LogError`].

@@ -4,13 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_client::Client;
-use kiravale_ledger::CheckReport;
+use kiravale_ledger::{CheckReport, StorageKey};
 use kiravale_types::governance::GovernanceEntry;
 use tokio::time::sleep;
 
 use crate::api::Api;
+use crate::data_directory::find_own_descriptor;
 use crate::driver::integrity::IntegrityContext;
 use crate::governance_submitter::GovernanceSubmitter;
+use crate::log_recovery::replace_lost_log;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay after a submission, in which the ledger normally receives the entry.
@@ -32,8 +34,13 @@ pub(crate) async fn submit_matches(
         if !is_awaited() || !is_caught_up(client, api).await || !is_awaited() {
             continue;
         }
+        // After its linearizable read, the client knows every set in which the key can have voted (G5).
+        let committee = client.get_consortium().get_committee();
+        let unused_key = find_own_descriptor(&committee, key)
+            .is_none()
+            .then(|| StorageKey::new(key, committee.get_ledger_id()));
         let integrity = integrity.clone();
-        let check = tokio::task::spawn_blocking(move || integrity.check_whole_ledger());
+        let check = tokio::task::spawn_blocking(move || check_storage(&integrity, unused_key));
         let Ok(Some(CheckReport { height, head, .. })) = check.await else { continue };
         match submitter.submit_entry(&GovernanceEntry::Match { height, head }).await {
             Ok(certificate) => {
@@ -43,6 +50,23 @@ pub(crate) async fn submit_matches(
         }
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// A candidate, which has an `unused_key`, also needs a vote log. Without one it would have to rejoin
+/// (D4) in a set whose quorum already counts it.
+fn check_storage(
+    integrity: &IntegrityContext,
+    unused_key: Option<StorageKey>,
+) -> Option<CheckReport> {
+    let report = integrity.check_whole_ledger()?;
+    let files = integrity.identity_files.lock();
+    if let Some(key) = unused_key
+        && let Err(error) = replace_lost_log(&files.disk, &files.data_directory, &key)
+    {
+        tracing::error!(%error, "cannot record a Match without a vote log");
+        return None;
+    }
+    Some(report)
 }
 
 async fn is_caught_up(client: &Client, api: &Api) -> bool {
