@@ -259,11 +259,11 @@ impl Session {
 
     /// Advances the time by [`TICK_INTERVAL`].
     pub fn handle_tick(&mut self) -> io::Result<()> {
-        self.sender.handle_tick();
+        let round_trip = self.round_trip.min(self.sender.get_acknowledgement_delay());
+        self.sender.handle_tick(round_trip);
         self.receiver.handle_tick();
         self.ticks_since_output += 1;
         self.ticks_since_input += 1;
-        let round_trip = self.round_trip.min(self.sender.get_acknowledgement_delay());
         if self.get_silence() >= scale_timeout(MIN_SILENCE_TIMEOUT, round_trip) {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
         }

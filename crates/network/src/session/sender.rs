@@ -19,7 +19,7 @@ const ANNOUNCEMENT_INTERVAL_TICK_COUNT: u64 = 3;
 /// The age at which an unacknowledged chunk is announced. It exceeds an intercontinental round trip
 /// plus the receiver's delay of an acknowledgement, so a working link rarely needs an announcement.
 const OVERDUE_TICK_COUNT: u64 = 12;
-/// The age of the oldest unacknowledged chunk at which TCP has a backlog.
+/// The age of the oldest unacknowledged chunk, beyond the round trip, at which TCP has a backlog.
 const BACKLOG_TICK_COUNT: u64 = 30;
 /// More loss than this indicates congestion, which parity would only increase.
 const MAX_LOSS_PROBABILITY: f64 = 0.05;
@@ -114,7 +114,7 @@ impl Sender {
             backoff_tick_count: 0,
             tick: 0,
         };
-        sender.queue_probes();
+        sender.queue_probes(Duration::ZERO);
         sender
     }
 
@@ -197,8 +197,9 @@ impl Sender {
     }
 
     /// There is no probe while TCP has a backlog, because datagrams would only queue behind it.
-    fn queue_probes(&mut self) {
-        let has_backlog = self.is_unacknowledged_for(self.first_sequence, BACKLOG_TICK_COUNT);
+    fn queue_probes(&mut self, round_trip: Duration) {
+        let backlog_age = BACKLOG_TICK_COUNT + round_trip.div_duration_f64(TICK_INTERVAL) as u64;
+        let has_backlog = self.is_unacknowledged_for(self.first_sequence, backlog_age);
         let is_mtu_too_small = self.options.mtu < self.options.header_bytes + BASE_DATAGRAM_BYTES;
         let is_needed = self.is_mtu_uncertain || !self.is_using_datagrams();
         if !is_needed || self.tick < self.next_probe_tick || has_backlog || is_mtu_too_small {
@@ -293,9 +294,9 @@ impl Sender {
         self.move_to_tcp(self.first_sequence..self.get_next_sequence());
     }
 
-    pub fn handle_tick(&mut self) {
+    pub fn handle_tick(&mut self, round_trip: Duration) {
         self.tick += 1;
-        self.queue_probes();
+        self.queue_probes(round_trip);
         self.packetizer.handle_tick(&mut self.pending_datagrams);
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
         let min_age = if self.options.announces_every_chunk { 0 } else { OVERDUE_TICK_COUNT };

@@ -418,3 +418,17 @@ fn unordered_chunks_behind_a_gap_do_not_hide_a_stall_of_tcp() {
     });
     assert!(has_failed, "the gap outlasts 5 s");
 }
+
+/// The first probes are lost, as they are if they arrive before the peer has its session.
+#[test]
+fn probes_continue_at_a_long_round_trip_unless_tcp_has_a_backlog() {
+    let mut session = Session::new(OPTIONS, LinkCounters::default());
+    session.set_round_trip(120 * TICK_INTERVAL);
+    session.send_chunk(vec![vec![0; 100].into()], false, &mut Datagrams::default());
+    let probe_ticks = (0..300).filter(|_| {
+        session.handle_tick().unwrap();
+        session.poll_datagrams().is_some()
+    });
+    let last_probe_tick = probe_ticks.max().unwrap();
+    assert!((60..150).contains(&last_probe_tick), "last_probe_tick is {last_probe_tick}");
+}
