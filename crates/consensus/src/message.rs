@@ -119,6 +119,14 @@ pub struct Heartbeat {
     pub echo_us: Option<u64>,
 }
 
+impl Heartbeat {
+    /// D5: returns whether the sender downloads and does not vote. It then detects no failure, and
+    /// leaves the bandwidth of frequent heartbeats to its download.
+    pub(crate) fn is_download_only(&self) -> bool {
+        !self.is_voting && self.flow.is_downloading
+    }
+}
+
 /// The part of a heartbeat that controls the lanes' rates (F3) and routes (F7).
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FlowReport {

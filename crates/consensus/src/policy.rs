@@ -295,5 +295,10 @@ pub const REJOIN_INTERVAL: Duration = ms(1000);
 pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
 /// The first pause of batch fetches during a download. It doubles after each round of requests.
 pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
+/// How long a download may outlast its targets after a start or a long gap. It is limited, because only
+/// fetches return a validator to the live path while an owner withholds its batches.
+pub const DOWNLOAD_CONTINUATION: Duration = ms(30_000);
+/// The silence timeout of a link that carries one heartbeat per [`ROUND_TRIP_REPORT_INTERVAL`].
+pub const DOWNLOAD_SILENCE_TIMEOUT: Duration = ms(2500);
 /// The time between two requests for a download.
 pub const CATCH_UP_INTERVAL: Duration = ms(200);

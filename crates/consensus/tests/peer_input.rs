@@ -11,8 +11,8 @@ use kiravale_consensus::{
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::{
-    Batch, BatchHeader, BatchId, Block, BlockInputs, ChainState, Digest, Epoch, Header, Height,
-    Incarnation, RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    Batch, BatchHeader, BatchId, Block, BlockInputs, CertifiedHead, ChainState, Digest, Epoch,
+    Header, Height, Incarnation, RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
 const NONCE: [u8; 16] = [1; 16];
@@ -333,7 +333,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
 /// may be lying about its ledger.
 #[test]
 fn batch_fetches_back_off_while_an_honest_peer_can_serve_the_block() {
-    for (ahead_count, expected_counts) in [(1, 100..usize::MAX), (2, 3..6)] {
+    for (ahead_count, expected_counts) in [(1, 100..usize::MAX), (2, 2..3)] {
         let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
         let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
         let head = Message::Head(core.consortium.certify_header(block.header).into());
@@ -408,12 +408,146 @@ fn download_that_is_far_behind_or_advances_is_not_duplicated_by_fetches() {
     }
 }
 
+/// Returns a heartbeat of each peer at `height`.
+fn build_heartbeats_at(height: u64) -> impl Iterator<Item = Event> {
+    let heartbeat = Heartbeat {
+        height: Height(height),
+        is_voting: true,
+        echo_us: None,
+        ..build_heartbeat([0; 32])
+    };
+    (1..4).map(move |peer| Event::Message(ValidatorIndex(peer), Message::Heartbeat(heartbeat)))
+}
+
+fn count_messages(actions: &[Action], is_counted: impl Fn(&Message) -> bool) -> usize {
+    let is_match = |action: &&Action| matches!(action, Action::Send(Recipient::One(OWNER), it) if is_counted(it));
+    actions.iter().filter(is_match).count()
+}
+
+fn build_import(core: &Core, header: Header) -> Event {
+    let state = ChainState { header, head: header.compute_hash(), ..(*core.genesis).clone() };
+    Event::CaughtUp(certify_by_peers(core, header), state.into())
+}
+
+fn build_head_event(core: &Core, header: Header) -> Event {
+    Event::Message(OWNER, Message::Head(certify_by_peers(core, header)))
+}
+
+/// A vote of the validator itself would show it a state loss (D4).
+fn certify_by_peers(core: &Core, header: Header) -> Arc<CertifiedHead> {
+    let mut head = core.consortium.certify_header(header);
+    let sign_vote = |signer| (signer, core.consortium.sign(head.votes.body, signer).signature);
+    head.votes.signatures = (1..4).map(ValidatorIndex).map(sign_vote).collect();
+    head.into()
+}
+
+/// D5: the ledger grows during each download. The validator starts to vote after the first one.
+#[test]
+fn no_batch_is_fetched_before_or_between_the_downloads_of_a_start() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let (mut parent, mut fetch_times) = (core.genesis.header, Vec::new());
+    for tip in sign_chain(&core.consortium, 1, 40) {
+        let block = build_block(parent, &tip);
+        parent = block.header;
+        let answer = Message::RecoveryAnswer {
+            nonce: NONCE,
+            head: None,
+            votes: Vec::new(),
+            log_identity: None,
+        };
+        for step in 0..10 {
+            let event = match step {
+                0 => Some(build_head_event(&core, parent)),
+                1 => Some(Event::Message(OWNER, Message::Block(block.clone()))),
+                2 | 3 => Some(Event::Message(ValidatorIndex(step), answer.clone())),
+                9 => Some(build_import(&core, parent)),
+                _ => None,
+            };
+            let actions = core.run_step(build_heartbeats_at(parent.height.0 + 1).chain(event));
+            let is_batch_fetch = |action: &Action| {
+                matches!(action, Action::Send(_, Message::Fetch(items))
+                    if items.iter().any(|item| matches!(item, FetchItem::Chain(..))))
+            };
+            fetch_times.extend(actions.iter().any(is_batch_fetch).then_some(core.now.monotonic));
+        }
+    }
+    let first_fetch_s = fetch_times.first().expect("the fetches never resume").as_secs();
+    assert!((30..33).contains(&first_fetch_s), "first_fetch_s is {first_fetch_s}");
+}
+
+/// D5: the peers send one heartbeat per second, and their answers to the query are late.
+#[test]
+fn download_before_the_first_vote_needs_one_heartbeat_per_second() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let header = Header { height: Height(1), ..core.genesis.header };
+    let is_alive = |core: &Core| core.validator.get_status().peers[OWNER.as_usize()].is_alive;
+    let mut actions =
+        core.run_step(build_heartbeats_at(1).chain([build_head_event(&core, header)]));
+    for step in 1..=100 {
+        actions.extend(core.run_step(build_heartbeats_at(1).filter(|_| step % 10 == 0)));
+        assert!(is_alive(&core), "the source is silent at step {step}");
+    }
+    assert_eq!(count_messages(&actions, |it| matches!(it, Message::Heartbeat(_))), 11);
+    assert_eq!(count_messages(&actions, |it| matches!(it, Message::RecoveryQuery { .. })), 1);
+
+    let mut actions = core.run_step([build_import(&core, header)]);
+    (0..9).for_each(|_| actions.extend(core.run_step(build_heartbeats_at(1))));
+    assert_eq!(count_messages(&actions, |it| matches!(it, Message::Heartbeat(_))), 5);
+    (0..5).for_each(|_| drop(core.run_step([])));
+    assert!(!is_alive(&core), "the silence timeout stays long after the download");
+}
+
+/// A1, D5: a peer that votes needs frequent heartbeats to detect a silent sequencer.
+#[test]
+fn only_a_peer_that_downloads_and_does_not_vote_gets_fewer_heartbeats() {
+    for (is_voting, is_downloading, expected_count) in
+        [(false, true, 10), (true, true, 50), (false, false, 50)]
+    {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let mut heartbeat = Heartbeat { is_voting, echo_us: None, ..build_heartbeat([0; 32]) };
+        heartbeat.flow.is_downloading = is_downloading;
+        let run_step = |_| core.run_step([Event::Message(OWNER, Message::Heartbeat(heartbeat))]);
+        let actions: Vec<_> = (0..100).flat_map(run_step).collect();
+        assert_eq!(
+            count_messages(&actions, |it| matches!(it, Message::Heartbeat(_))),
+            expected_count
+        );
+    }
+}
+
+/// D1: the peer's connections fail repeatedly during its download.
+#[test]
+fn instance_messages_for_a_peer_that_only_downloads_are_resent_once_afterwards() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let vote = Vote { kind: VoteKind::Nullify, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
+    let certificate = Message::Certificate(core.consortium.sign_by_many(vote, 3).into());
+    core.run_step([Event::Message(ValidatorIndex(2), certificate.clone())]);
+    let mut heartbeat =
+        Heartbeat { view: View(u64::MAX), echo_us: None, ..build_heartbeat([0; 32]) };
+    for (is_downloading, expected_count) in [(true, 0), (false, 1)] {
+        heartbeat.flow.is_downloading = is_downloading;
+        let run_step = |_| {
+            let connection = is_downloading.then_some(Event::PeerConnected(OWNER));
+            core.run_step(
+                [Event::Message(OWNER, Message::Heartbeat(heartbeat))]
+                    .into_iter()
+                    .chain(connection),
+            )
+        };
+        let actions: Vec<_> = (0..10).flat_map(run_step).collect();
+        assert_eq!(count_messages(&actions, |it| *it == certificate), expected_count);
+    }
+}
+
 /// D1: the peer stays behind for 60 s, as during a download on a slow link.
 #[test]
 fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
-    for (is_subscribed, is_downloading, expected_counts) in
-        [(true, false, 35..42), (false, false, 6..10), (true, true, 6..10)]
-    {
+    for (is_subscribed, is_downloading, is_voting, expected_counts) in [
+        (true, false, false, 35..42),
+        (false, false, false, 6..10),
+        (true, true, true, 6..10),
+        (true, true, false, 2..4),
+    ] {
         let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
         let header = Header { height: Height(1), ..core.genesis.header };
         let state = ChainState { header, head: header.compute_hash(), ..(*core.genesis).clone() };
@@ -421,7 +555,7 @@ fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
             core.consortium.certify_header(header).into(),
             state.into(),
         )]);
-        let mut heartbeat = Heartbeat { echo_us: None, ..build_heartbeat([0; 32]) };
+        let mut heartbeat = Heartbeat { is_voting, echo_us: None, ..build_heartbeat([0; 32]) };
         heartbeat.flow.is_subscribed = is_subscribed;
         heartbeat.flow.is_downloading = is_downloading;
         let actions = (0..600)

@@ -7,7 +7,9 @@ use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 use super::block_tree::MAX_DEPTH;
 use crate::Action;
 use crate::environment::Environment;
-use crate::policy::{CATCH_UP_INTERVAL, LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT};
+use crate::policy::{
+    CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT,
+};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -18,6 +20,8 @@ pub(crate) struct CatchUp {
     /// The height at the last request, and when to repeat that unless the height rises first.
     last_request: (Height, Duration),
     is_active: bool,
+    /// Until then a download ends only at the peers' heights, and not at its target.
+    continues_until: Duration,
     /// The validators whose heartbeat has ever arrived, and this one.
     heard_count: usize,
 }
@@ -35,7 +39,7 @@ impl CatchUp {
         self.is_active
     }
 
-    pub fn poll(&mut self, env: &mut Environment, height: Height) {
+    pub fn poll(&mut self, env: &mut Environment, height: Height, is_voting: bool) {
         if self.deadline.is_none_or(|(earlier_target, _)| earlier_target <= height) {
             let deadline = (self.target_height, env.get_time() + LIVE_PATH_TIMEOUT);
             self.deadline = (height < self.target_height).then_some(deadline);
@@ -45,9 +49,16 @@ impl CatchUp {
             self.last_request = (height, Duration::ZERO);
             env.fetcher.restart_pause(env.get_time());
         }
-        // Over more blocks than this, the download is certain before `LIVE_PATH_TIMEOUT` ends.
+        // After a start, or over that many blocks, the download is certain before `LIVE_PATH_TIMEOUT` ends.
         let missing_count = self.target_height.0.saturating_sub(height.0);
-        let is_download_needed = self.is_active || missing_count > SUBSCRIBED_BLOCK_COUNT;
+        let is_off_live_path = !is_voting || missing_count > SUBSCRIBED_BLOCK_COUNT;
+        if is_off_live_path && missing_count > 0 {
+            self.continues_until = env.get_time() + DOWNLOAD_CONTINUATION;
+        }
+        // Fetches between two targets would fill a slow link, and so keep this validator behind.
+        let is_continued =
+            env.fetcher.selector.is_downloading && env.get_time() < self.continues_until;
+        let is_download_needed = self.is_active || is_off_live_path || is_continued;
         let is_ahead = |&peer: &ValidatorIndex| {
             is_download_needed && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
         };
@@ -61,7 +72,9 @@ impl CatchUp {
         let heard_count = validators
             .filter(|&it| it == env.config.own_index || env.peers.get_heartbeat(it).is_some())
             .count();
-        let is_connecting = is_download_needed && heard_count < env.get_committee().get_quorum();
+        let is_connecting = is_download_needed
+            && missing_count > 0
+            && heard_count < env.get_committee().get_quorum();
         if std::mem::replace(&mut self.heard_count, heard_count) < heard_count {
             env.fetcher.restart_pause(env.get_time());
         }

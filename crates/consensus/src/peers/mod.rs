@@ -10,7 +10,7 @@ use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::{compute_median, select_lowest};
 pub(crate) use self::timing::Timing;
-use crate::policy::DEFAULT_ROUND_TRIP;
+use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
 use crate::{Config, FlowReport, Heartbeat, Parameters};
 
 pub(crate) struct Peers {
@@ -26,6 +26,8 @@ pub(crate) struct Peers {
     healthy: ValidatorSet,
     /// Since when a quorum has been alive.
     quorum_since: Option<Duration>,
+    /// When [`Heartbeat::is_download_only`] last held for this validator.
+    download_only_at: Option<Duration>,
 }
 
 #[derive(Default, Clone)]
@@ -60,6 +62,7 @@ impl Peers {
             alive: only_self,
             healthy: only_self,
             quorum_since: None,
+            download_only_at: None,
         }
     }
 
@@ -74,6 +77,10 @@ impl Peers {
 
     pub fn set_faulty(&mut self, peer: ValidatorIndex, now: Duration) {
         self.peers[peer.as_usize()].faulty_until = now + self.parameters.fault_penalty;
+    }
+
+    pub fn set_download_only(&mut self, now: Duration) {
+        self.download_only_at = Some(now);
     }
 
     pub fn record_vote(&mut self, peer: ValidatorIndex, height: Height) {
@@ -116,7 +123,11 @@ impl Peers {
         self.alive = ValidatorSet::from_iter([self.own_index]);
         self.healthy = self.alive;
         for (index, peer) in (0..).map(ValidatorIndex).zip(&self.peers) {
-            if peer.heard_at.is_none() || self.get_silent_at(index) <= now {
+            // Such a peer is not healthy, and its claim does not postpone a complaint (A1).
+            let is_download_live = self.is_download_only(index)
+                && !peer.is_disconnected
+                && now < self.get_heard_at(index) + DOWNLOAD_SILENCE_TIMEOUT;
+            if peer.heard_at.is_none() || (self.get_silent_at(index) <= now && !is_download_live) {
                 continue;
             }
             self.alive.insert(index);
@@ -129,8 +140,20 @@ impl Peers {
 
     /// Returns when `peer` counts as failed unless it is heard again.
     pub fn get_silent_at(&self, peer: ValidatorIndex) -> Duration {
-        let is_connected = !self.peers[peer.as_usize()].is_disconnected;
-        self.get_heard_at(peer) + self.parameters.silence_timeout * u32::from(is_connected)
+        let (heard_at, timeout) = (self.get_heard_at(peer), self.parameters.silence_timeout);
+        if self.peers[peer.as_usize()].is_disconnected {
+            return heard_at;
+        }
+        // D5: frequent heartbeats resume one round trip after this validator's download.
+        let download_deadline = self.download_only_at.map(|time| {
+            (time + self.get_round_trip(peer) + timeout).min(heard_at + DOWNLOAD_SILENCE_TIMEOUT)
+        });
+        download_deadline.unwrap_or_default().max(heard_at + timeout)
+    }
+
+    /// Returns [`Heartbeat::is_download_only`] of `peer`.
+    pub fn is_download_only(&self, peer: ValidatorIndex) -> bool {
+        self.get_heartbeat(peer).is_some_and(Heartbeat::is_download_only)
     }
 
     /// A1: returns whether `peer` has been silent, or behind without advancing, for the stall timeout.

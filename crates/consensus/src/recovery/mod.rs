@@ -138,7 +138,10 @@ impl Recovery {
     pub fn poll(&mut self, context: &mut Context, witness: &mut Witness, is_caught_up: bool) {
         let env = &mut context.env;
         let unanswered = env.peers.get_alive().difference(self.answered);
+        // During a download the answers are late rather than lost, and each repetition brings a head.
+        let is_paused = env.fetcher.selector.is_downloading && !self.query_at.is_zero();
         if unanswered.len() > 1
+            && !is_paused
             && self.can_send_queries(env)
             && env.is_interval_due(&mut self.query_at, QUERY_INTERVAL)
         {

@@ -17,6 +17,8 @@ use crate::{FlowReport, Heartbeat, Message, Recipient, Record, StateRecord};
 pub(super) struct HeartbeatTimers {
     heartbeat_at: Duration,
     round_trips_at: Duration,
+    /// [`Heartbeat::is_download_only`] of the last heartbeat to all peers.
+    was_download_only: bool,
 }
 
 impl HeartbeatTimers {
@@ -27,7 +29,11 @@ impl HeartbeatTimers {
 
 impl Validator {
     pub(super) fn poll_heartbeats(&mut self) {
-        let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
+        let Context { env, lanes, chain, switch_policy, voter, .. } = &mut self.context;
+        let is_download_only = !voter.is_enabled() && env.fetcher.selector.is_downloading;
+        if is_download_only || self.heartbeat_timers.was_download_only {
+            env.peers.set_download_only(env.get_time());
+        }
         // Peers learn of a burst at once, so that they stop choosing this validator as a relay.
         let is_burst =
             self.own_lane.declared_demand > BUSY_BYTES_PER_S.max(self.own_demand.saturating_mul(2));
@@ -77,7 +83,15 @@ impl Validator {
             self.heartbeat_timers.round_trips_at = env.get_time() + ROUND_TRIP_REPORT_INTERVAL;
             env.send(Recipient::All, Message::RoundTrips(env.peers.list_round_trips_ms()));
         }
-        env.get_committee().iter_validators().for_each(|peer| self.send_heartbeat(peer));
+        let was_download_only =
+            std::mem::replace(&mut self.heartbeat_timers.was_download_only, is_download_only);
+        for peer in env.get_committee().iter_validators() {
+            let is_download_link = (is_download_only && was_download_only)
+                || self.context.env.peers.is_download_only(peer);
+            if is_report_due || !is_download_link {
+                self.send_heartbeat(peer);
+            }
+        }
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: ValidatorIndex, mut heartbeat: Heartbeat) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, View, VoteKind};
+use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, ValidatorSet, View, VoteKind};
 
 use super::Validator;
 use crate::instance::Context;
@@ -19,6 +19,8 @@ pub(super) struct Retransmission {
     stall: Option<((Epoch, View, Height), Duration)>,
     /// By peer.
     assistance: Vec<Assistance>,
+    /// The peers that have connected, and get the instance's messages once they can use them.
+    deferred_peers: ValidatorSet,
 }
 
 /// The last answer to a heartbeat that showed its sender behind.
@@ -37,6 +39,7 @@ impl Retransmission {
             position: Default::default(),
             stall: None,
             assistance: vec![Assistance::default(); committee.get_size()],
+            deferred_peers: ValidatorSet::default(),
         }
     }
 }
@@ -78,13 +81,31 @@ impl Validator {
         }
         self.recovery.send_query(env, peer);
         lanes.announce_held(env, Recipient::One(peer), Duration::ZERO);
+        // All validators send these for each connection, which would fill a slow link for seconds.
+        let epoch = self.instance.get_summary().epoch;
+        let heartbeat = env.peers.get_heartbeat(peer);
+        let is_deferred = heartbeat.is_some_and(|it| it.epoch < epoch || it.is_download_only());
         self.send_heartbeat(peer);
-        self.resend_instance_messages(Recipient::One(peer));
+        if is_deferred {
+            self.retransmission.deferred_peers.insert(peer);
+        } else {
+            self.resend_instance_messages(Recipient::One(peer));
+        }
     }
 
-    /// Sends a peer that is behind the certificates that let it follow. All validators do so, which
-    /// would fill a slow link, so the interval doubles until the peer reaches the head that it was sent.
+    /// Sends a peer that is behind the certificates that let it follow.
     pub(super) fn assist_lagging_peer(&mut self, from: ValidatorIndex, heartbeat: &Heartbeat) {
+        let is_deferral_over =
+            self.retransmission.deferred_peers.contains(from) && !heartbeat.is_download_only();
+        if self.resend_head(from, heartbeat) || is_deferral_over {
+            self.retransmission.deferred_peers.remove(from);
+            self.resend_instance_messages(Recipient::One(from));
+        }
+    }
+
+    /// Returns whether the instance's messages must follow. All validators send them, which would
+    /// fill a slow link, so the interval doubles until the peer reaches the head that it was sent.
+    fn resend_head(&mut self, from: ValidatorIndex, heartbeat: &Heartbeat) -> bool {
         let Context { env, chain, .. } = &mut self.context;
         let (now, lag) = (env.get_time(), env.peers.get_lag(from));
         let timeout = RESEND_TIMEOUT + env.timing.quorum_round_trip;
@@ -99,19 +120,19 @@ impl Validator {
             (true, true) => MAX_ASSIST_INTERVAL,
             (true, false) => MAX_DOWNLOAD_ASSIST_INTERVAL,
         };
-        if now < last.sent_at + last.interval.min(max_interval)
-            || (lag <= timeout && !is_instance_behind)
-        {
-            return;
+        let is_repetition = heartbeat.height < last.height && last.height == chain.get_height();
+        let is_delayed = is_repetition && heartbeat.is_download_only();
+        let interval = if is_delayed { max_interval } else { last.interval.min(max_interval) };
+        if now < last.sent_at + interval || (lag <= timeout && !is_instance_behind) {
+            return false;
         }
-        let interval = (2 * last.interval).clamp(RESEND_TIMEOUT, max_interval);
+        let interval = (2 * interval).clamp(RESEND_TIMEOUT, max_interval);
         *last = Assistance { sent_at: now, height: chain.get_height(), interval };
         if let Some(head) = chain.get_head().filter(|head| head.header.height > heartbeat.height) {
             env.send(Recipient::One(from), Message::Head(head.clone()));
         }
-        if is_instance_behind {
-            self.resend_instance_messages(Recipient::One(from));
-        }
+        is_instance_behind
+            && (!heartbeat.is_download_only() || interval == MAX_DOWNLOAD_ASSIST_INTERVAL)
     }
 
     pub(super) fn resend_instance_messages(&mut self, recipient: Recipient) {
