@@ -15,8 +15,10 @@ links' 70 MB/s, with a backlog of 5 ms. It now starts at the speed of an idle on
 here, so that order exceeds 5 s once T is over 12.5 s. Serving new requests first would break each client's order.
 
 For 6 s that bound is 2.7 s. But lanes share the capacity equally, at 3,200 tx/s each, and failover leaves clients of very different rates at
-random validators. A lane with twice the mean backlog of 9,400 requests needs 5.8 s. Shares in proportion to the backlog would rest on declarations that
-nobody can verify, and would let faulty owners take the honest members' reservations. We did not build that.
+random validators. A lane with twice the mean backlog of 9,400 requests needs 5.8 s.
+
+We built shares in proportion to the declared demand, between the reservation and three times the equal share. The two waits above fell to 5.7 and 4.7 s,
+so the test still failed. Receivers must then also accept three times the grant from any lane, on declarations that nobody can verify. We did not keep it.
 
 **Tests.** `rate_doubles_within_a_second_of_a_start_without_backlog` passes. `requests_after_an_outage_at_peak_load_commit_within_5_s` is
 expected to fail. The key rotation was not run again: the load simulator has no set changes.

@@ -11,6 +11,12 @@
 
 The last two are new features, and are not built.
 
+No bounded exchange finds every such equivocation. A faulty validator can send each honest one different votes, for any rounds and at the speed of its link,
+with one round in common. To find that round is to decide whether two sets are disjoint, which takes traffic in proportion to their size. With a limit on that
+traffic, the signer hides the conflict among further votes. Without one, it multiplies its own traffic by n on the honest control links.
+A filter for votes that differ from the receiver's own misses the case in which each half agrees with its receiver. The halves that remain
+undetected are in no two certificates, so they cannot fork the ledger.
+
 Two signed lies of validators remain too:
 
 - **A lie only to reads that are dated before a clearance (K51).** No complete fix exists. A reader's first call holds nothing that it learned after the

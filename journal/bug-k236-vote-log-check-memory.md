@@ -18,10 +18,16 @@ The link emulator's queues held at most 22 MiB in the profiles that we read. The
 
 **Fix.** The parser reads one record at a time, and the check keeps only the first and the last tag of each file. Recovery uses the same parser.
 
-**Test.** `a_check_holds_neither_a_whole_file_nor_its_unused_part_in_memory` allows 8 MiB. Without the fix the check took 128 MB.
+**Test.** `check_and_recovery_hold_no_whole_file_in_memory` allows 8 MiB. Without the fix the check took 128 MB.
 Two reruns of the pauses peaked at 341 and 442 MiB with no trace of the check, but a busy machine cut their goodput to 21% and 56%.
 
-**Cost.** None known. A restart still reads the whole log into memory.
+**Cost.** None known.
+
+**A start** also read every file whole, and each kept record held its file's buffer. It now reads 2 MiB at a time, and keeps no batch that the ledger has
+or that belongs to another validator set. The same test allows 12 MiB for a log of over 48 MiB, and `start_keeps_no_committed_batch_in_memory` covers the filter.
+A key rotation, a conversion from version 1, a start without a ledger and a reconstruction still read the whole log.
 
 **With 31 validators** the largest RSS of `slow_validator.toml` [halved](cost-of-the-fixes.md), but two of three runs still exceed 1 GB. That remainder is
 untraced, and has no test; it may be the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
+Two runs with a sampling allocator did not reproduce it, on a machine too busy to carry the load. With 31 and with 10 validators the largest heaps
+were 155 and 170 MiB, and the slow validators' were no larger than the others'. The RSS was about twice the heap.

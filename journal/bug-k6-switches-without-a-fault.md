@@ -11,6 +11,14 @@ replaces a test that required the abort after a build of 1,200 ms. `requests_com
 
 **Cost.** Overloaded validators replace a faulty sequencer up to 1.5 s later. The limit keeps that within the 5 s, so a longer overload still switches.
 
+That test of 1,200 ms cannot return unchanged: it has no faulty validator, so it requires this bug, and contradicts `one_build_of_1500_ms_causes_no_abort`.
+It guarded that a sequencer gains no time from the builds that it causes. `own_build_does_not_postpone_the_complaint_about_its_commit` asserts that
+again, at 800 and 1,200 ms, with a faulty sequencer's blocks.
+
+We tried the postponement without its limit. Builds that grow to 1,200 ms then cause no switch, but builds that grow to 1,800 ms still do. So does a
+sudden build of 1,500 ms on all validators: while the sequencer builds, idle voters see only a sequencer that proposes nothing. A faulty one behaves in the
+same way, and must be replaced within the 5 s. So the limit stays, and `overload_that_delays_commits_by_over_2500_ms_causes_no_abort` is expected to fail.
+
 | Trigger | Now | Test |
 |---|---|---|
 | 1,000 documents/s on disks of 30 MB/s | No switch, where a like run had 8. We assume that the fix of K69 did that | `burst_of_documents_on_disks_of_30_mb_s_causes_no_switch` passes |

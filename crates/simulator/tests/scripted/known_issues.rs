@@ -87,3 +87,22 @@ fn commits_resume_after_more_than_f_vote_logs_are_lost() {
         Ok(())
     });
 }
+
+/// A commit waits for up to three of these builds.
+#[test]
+#[should_panic(expected = "an overload aborts with no faulty validator")]
+fn overload_that_delays_commits_by_over_2500_ms_causes_no_abort() {
+    run_optimistic(|script| {
+        script.set_request_rate(5.0);
+        for build_delay in [300, 600, 900, 1200].map(Duration::from_millis) {
+            script.iter_nodes().for_each(|node| script.set_build_delay(node, build_delay));
+            script.run_for(Duration::from_secs(5))?;
+        }
+        assert_eq!(
+            script.count_branch("aborted"),
+            0,
+            "an overload aborts with no faulty validator"
+        );
+        Ok(())
+    });
+}
