@@ -1,4 +1,4 @@
-# K4: ten colluders delay honest requests for over 5 s (three causes fixed, one case open)
+# K4: ten colluders delay honest requests for over 5 s
 
 **Found by** the simulator's [search for stalls](stall-search.md), and [by a written strategy](withheld-batches.md). We traced each strategy
 with a log of all votes, fetches, copies and grants. All times are simulated.
@@ -13,13 +13,30 @@ The first row also includes the fix of K10; we did not measure them apart. A min
 uplink, so we count batches. A refusal now also applies while its sender is silent or sees no healthy quorum. We expected that to fix the third
 row, and it did not.
 
-**Open.** In seed 5 a request waits 6.1 s. The colluders send 9.5 Gbit/s directly, to one downlink after another, and that request's validator
-receives 999 Mbit/s. A lost draw follows. The core cannot stop bytes that a peer sends unasked; we did not trace that seed further.
+## The remainder of the third row
 
-**Cost.** While relay quotas are too high, a relay's own lane and its forwarded copies together can exceed the batch rate.
+One seed still took 6.1 s, and 4.96 s after unrelated changes of timing. We blamed its validator's full downlink, without a trace. That was
+wrong: the validator answered pings at once and followed the commits. Traces of seeds 4 and 5 show these causes:
 
-**Tests.** `batches_for_the_leader_alone_cause_no_stall_at_peak_load`, `relayed_empty_batches_cause_no_stall` and
-`forwarded_copies_do_not_stop_the_lane_of_their_relay`. `relayed_chains_with_a_full_pipeline_cause_no_stall` is still expected to fail.
+| Cause | Fix |
+|---|---|
+| The request waited 2 s for its verification. In the simulator a small job waited until all workers were idle | The simulator waits only for the first worker, as a validator does |
+| Batches had strict priority over admission, in validators too, and colluders can keep one queued. Validators verify up to 2 MB/s of small requests outside that queue | After 4,096 signatures have passed an admission job, a round starts with admission |
+| The batch then waited 1 s for the uplink, behind forwarded copies and the answers to fetches | A relay forwards nothing while its uplink has a backlog of 150 ms. A recipient would fetch such a late copy in any case |
 
-**Later result.** After heartbeats grew and catch-up changed, none of seeds 1 to 44 of `relayed_chains_with_a_full_pipeline_cause_no_stall`
-exceeds 5 s; the longest wait is 4.96 s. The test is therefore no longer marked as expected to fail. No change addressed the cause, so the bug stays open.
+| Longest wait | Before | After |
+|---|---|---|
+| `signature_flood`, seven validators with slow processors, three seeds; only the second fix differs | 7.1, 3.9, 3.9 s | 1.2, 1.2, 1.2 s |
+| `downlink_flood`: 1 Gbit/s into a validator that every quorum needs | Not run | 0.6 s |
+
+A backlog limit of 400 ms left seed 5 at 6.1 s, and so did forwarding nothing for penalized owners beside it.
+
+**What remains.** The fetches of large batches that reach few validators can still make an honest leader miss its deadline. Each such term gives
+the colluders a draw (K5); the 6.1 s held two lost ones. The simulated downlink is shared equally among connections. A flood that ignores congestion
+control needs a firewall, because no receiver can stop bytes that were sent.
+
+**Cost.** A congested relay drops copies, which their recipients fetch. Admission can take a twelfth of the verification from waiting batches.
+
+**Tests.** `batches_for_the_leader_alone_cause_no_stall_at_peak_load`, `relayed_empty_batches_cause_no_stall`,
+`forwarded_copies_do_not_stop_the_lane_of_their_relay`, `relayed_chains_with_a_full_pipeline_cause_no_stall`, `signature_flood_does_not_starve_admission`,
+`backlog_of_batches_does_not_starve_admission` and `colluders_that_fill_a_downlink_cause_no_stall`.

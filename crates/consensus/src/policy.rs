@@ -128,6 +128,9 @@ pub const RELAY_GROUP_SIZE: usize = 8;
 pub const RELAY_CANDIDATE_COUNT: usize = 8;
 /// How far an owner runs ahead of a relay's quota.
 pub const RELAY_BURST: Duration = ms(100);
+/// A relay forwards nothing while its uplink has a longer backlog, which its own lane would wait for.
+/// The recipient fetches a copy that is this late in any case.
+pub const MAX_RELAY_BACKLOG: Duration = BATCH_FETCH_DELAY;
 /// The most batches below [`MIN_FULL_BATCH_BYTES`] that a relay forwards for one owner. F8 permits 100.
 pub const MAX_SMALL_BATCHES_PER_S: u64 = 150;
 /// The quota that a relay enforces falls at most by this factor per heartbeat.

@@ -9,8 +9,9 @@ use kiravale_types::{
 use super::dissemination::get_copy_rate;
 use crate::environment::Environment;
 use crate::policy::{
-    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_SMALL_BATCHES_PER_S, MIN_COPY_COUNT,
-    MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY, WINDOW_BATCH_COUNT,
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_SMALL_BATCHES_PER_S,
+    MIN_COPY_COUNT, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY,
+    WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
 use crate::{Action, Config, Recipient, RelayHeader, Route};
@@ -140,8 +141,12 @@ impl Forwarding {
     }
 
     /// Sends `batch` to the recipients of `header` that accept its lane, the most urgent first, unless its
-    /// owner's quota is used up.
+    /// owner's quota is used up or the uplink has a backlog.
     pub fn forward_batch(&mut self, env: &mut Environment, batch: &Batch, header: RelayHeader) {
+        // The quotas leave no room for the answers to fetches, which an owner can cause too.
+        if env.backlog.reported.uplink > MAX_RELAY_BACKLOG {
+            return env.count_branch("relay_backlog_exceeded");
+        }
         let is_recipient = |&peer: &ValidatorIndex| {
             // A peer whose downlink is full may be silent, and its last refusal still applies.
             let report = env.peers.get_heartbeat(peer).map(|heartbeat| &heartbeat.flow);

@@ -1,6 +1,7 @@
 //! The order of verification: urgent batches, then other batches, then admission.
 //!
-//! Within a priority the lanes take turns, so a lane with a backlog delays no other.
+//! Within a priority the lanes take turns, so a lane with a backlog delays no other. Admission
+//! has a minimum share, because faulty lanes can keep batches queued for any time.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -9,6 +10,8 @@ use kiravale_types::{Batch, Request, RequestError};
 
 /// Hashing this many bytes takes as long as verifying one signature.
 const BYTES_PER_SIGNATURE: usize = 16 << 10;
+/// The cost of the batches that may pass a queued admission job, before a round starts with that.
+pub(super) const MAX_BYPASS_COST: usize = 4096;
 
 pub(super) type Callback = Box<dyn FnOnce(Vec<Request>, Vec<Result<(), RequestError>>) + Send>;
 
@@ -29,6 +32,8 @@ pub(super) struct JobQueue {
     urgent_batches: FairQueue,
     batches: FairQueue,
     admissions: FairQueue,
+    /// The cost of the rounds since admission was last first or had no job.
+    bypass_cost: usize,
 }
 
 /// Serves the source that has been served least while it had jobs.
@@ -54,7 +59,7 @@ struct QueuedJob {
 impl JobQueue {
     pub fn new(lane_count: usize) -> Self {
         let [urgent_batches, batches, admissions] = [lane_count, lane_count, 1].map(FairQueue::new);
-        Self { urgent_batches, batches, admissions }
+        Self { urgent_batches, batches, admissions, bypass_cost: 0 }
     }
 
     pub fn push_job(&mut self, job: Job) {
@@ -72,7 +77,12 @@ impl JobQueue {
     /// Removes jobs by priority until their cost reaches `round_cost`.
     pub fn take_round(&mut self, round_cost: usize) -> Vec<Job> {
         let (mut jobs, mut cost) = (Vec::new(), 0);
-        for queue in [&mut self.urgent_batches, &mut self.batches, &mut self.admissions] {
+        let mut queues = [&mut self.urgent_batches, &mut self.batches, &mut self.admissions];
+        if self.bypass_cost >= MAX_BYPASS_COST {
+            queues.rotate_right(1);
+            self.bypass_cost = 0;
+        }
+        for queue in queues {
             while cost < round_cost
                 && let Some(queued) = queue.take_job()
             {
@@ -80,6 +90,8 @@ impl JobQueue {
                 jobs.push(queued.job);
             }
         }
+        self.bypass_cost =
+            if self.admissions.queued_cost > 0 { self.bypass_cost + cost } else { 0 };
         jobs
     }
 

@@ -107,6 +107,22 @@ fn urgent_batches_go_first_then_the_lanes_in_turn_then_admission() {
 }
 
 #[test]
+fn backlog_of_batches_does_not_starve_admission() {
+    let consortium = TestConsortium::new(4, 1);
+    let requests = vec![sign_requests(&consortium).0; ROUND_SIGNATURE_COUNT];
+    let bypass_count = job_queue::MAX_BYPASS_COST.div_ceil(ROUND_SIGNATURE_COUNT);
+    let batches = vec![sign_batch(&consortium, 1, 0, &requests); 2 * bypass_count];
+    for is_urgent in [false, true] {
+        let pool = create_pool(&consortium);
+        let core = pool.0.core.clone();
+        pool.verify_requests(requests[..1].to_vec(), move |_, _| core.request_fresh_head())
+            .unwrap();
+        pool.verify_batches(batches.clone(), is_urgent);
+        assert_eq!(run_queued_jobs(&pool).iter().position(Option::is_none), Some(bypass_count));
+    }
+}
+
+#[test]
 fn refuses_admission_at_the_backlog_limit() {
     let consortium = TestConsortium::new(4, 1);
     let (pool, (valid, _)) = (create_pool(&consortium), sign_requests(&consortium));

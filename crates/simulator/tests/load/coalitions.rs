@@ -2,7 +2,7 @@
 
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::coalition::Strategy;
-use kiravale_simulator::load::{LoadReport, LoadSettings};
+use kiravale_simulator::load::{LoadReport, LoadSettings, Processor};
 use kiravale_workload::{NonNegative, PayloadSize, Workload};
 
 use crate::{get_path, read_workload, replace_load, run_to_completion};
@@ -65,6 +65,34 @@ fn relayed_empty_batches_cause_no_stall() {
 fn forwarded_copies_do_not_stop_the_lane_of_their_relay() {
     let workload = read_workload("search/world");
     assert_no_stall(&run_strategy(workload, "relayed_chains_with_full_pipeline", 1));
+}
+
+/// The previous test runs seed 1.
+#[test]
+fn relayed_chains_with_a_full_pipeline_cause_no_stall() {
+    for seed in 2..=12 {
+        let workload = read_workload("search/world");
+        assert_no_stall(&run_strategy(workload, "relayed_chains_with_full_pipeline", seed));
+    }
+}
+
+/// On these processors the colluders' lanes keep a batch queued for verification at all times.
+#[test]
+fn signature_flood_does_not_starve_admission() {
+    let settings = LoadSettings {
+        cores: 2.try_into().unwrap(),
+        processor: Processor::Avx2,
+        cost_scale: 2.0,
+        ..LoadSettings::default()
+    };
+    let strategy = read_strategy("signature_flood");
+    assert_no_stall(&run_to_completion(&read_workload("search/seven"), &settings, Some(&strategy)));
+}
+
+#[test]
+fn colluders_that_fill_a_downlink_cause_no_stall() {
+    let workload = replace_load(read_workload("search/world"), &[(7, 15)]);
+    assert_no_stall(&run_strategy(workload, "downlink_flood", 1));
 }
 
 #[test]

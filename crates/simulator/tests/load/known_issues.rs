@@ -10,15 +10,6 @@ use crate::{read_workload, replace_load, run_to_completion};
 
 const MAX_WAIT_MS: f64 = COMMIT_RESUME_TIMEOUT.as_millis() as f64;
 
-/// This one passes, although no rule bounds the wait: none of seeds 1 to 44 exceeds 4.96 s.
-#[test]
-fn relayed_chains_with_a_full_pipeline_cause_no_stall() {
-    for seed in 1..=12 {
-        let workload = read_workload("search/world");
-        assert_bounded_wait(&run_strategy(workload, "relayed_chains_with_full_pipeline", seed));
-    }
-}
-
 #[test]
 #[should_panic(expected = "an honest request waits over 5 s")]
 fn consecutive_lost_draws_cause_no_stall() {

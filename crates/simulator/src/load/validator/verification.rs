@@ -1,6 +1,6 @@
 //! The verification pool: rounds of client signatures, for admission and for peers' batches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kiravale_consensus::Event;
@@ -15,6 +15,8 @@ use crate::load::processors::{MAX_VERIFIER_COUNT, Thread};
 const ROUND_SIGNATURE_COUNT: usize = 384;
 /// The shortest time between two rounds that are neither full nor urgent.
 const ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// The signatures that may pass a queued admission job, before a round starts with that.
+const MAX_BYPASS_COUNT: usize = 4096;
 
 pub(in crate::load) struct VerificationPool {
     /// By priority, then by the signatures of the job's source before it, then by arrival.
@@ -25,8 +27,10 @@ pub(in crate::load) struct VerificationPool {
     source_counts: BTreeMap<(Priority, Option<ValidatorIndex>), usize>,
     job_count: u64,
     signature_count: usize,
-    idle_workers: Vec<usize>,
-    worker_count: usize,
+    /// The signatures of the rounds since admission was last first or had no job.
+    bypass_count: usize,
+    /// Only worker 0 takes a round that is not full.
+    idle_workers: BTreeSet<usize>,
     next_round_at: Duration,
     is_timer_set: bool,
 }
@@ -52,8 +56,8 @@ impl VerificationPool {
             source_counts: BTreeMap::new(),
             job_count: 0,
             signature_count: 0,
+            bypass_count: 0,
             idle_workers: (0..worker_count).collect(),
-            worker_count,
             next_round_at: Duration::ZERO,
             is_timer_set: false,
         }
@@ -65,6 +69,10 @@ impl VerificationPool {
 
     pub(in crate::load) fn push_submission(&mut self, submission: Submission) {
         self.push_job(VerificationJob::Admission(submission));
+    }
+
+    fn find_first_admission(&self) -> Option<(Priority, usize, u64)> {
+        self.jobs.range((Priority::Admission, 0, 0)..).next().map(|(&key, _)| key)
     }
 
     fn push_job(&mut self, job: VerificationJob) {
@@ -99,7 +107,7 @@ impl Process {
         let (pool, now) = (&mut self.verification, env.get_now());
         while let Some(&(priority, ..)) = pool.jobs.keys().next() {
             if pool.signature_count < ROUND_SIGNATURE_COUNT {
-                if pool.idle_workers.len() < pool.worker_count {
+                if !pool.idle_workers.contains(&0) {
                     return;
                 }
                 if priority != Priority::Urgent && now < pool.next_round_at {
@@ -113,10 +121,17 @@ impl Process {
                     return;
                 }
             }
-            let Some(worker) = pool.idle_workers.pop() else { return };
+            let Some(worker) = pool.idle_workers.pop_first() else { return };
             let (mut jobs, mut signature_count, mut byte_count) = (Vec::new(), 0, 0);
+            let is_admission_first = pool.bypass_count >= MAX_BYPASS_COUNT;
+            if is_admission_first {
+                pool.bypass_count = 0;
+            }
             while signature_count < ROUND_SIGNATURE_COUNT
-                && let Some(((priority, start, _), job)) = pool.jobs.pop_first()
+                && let Some(((priority, start, _), job)) = match pool.find_first_admission() {
+                    Some(key) if is_admission_first => pool.jobs.remove_entry(&key),
+                    _ => pool.jobs.pop_first(),
+                }
             {
                 pool.served_counts[priority as usize] = start;
                 signature_count += job.get_size().0;
@@ -124,6 +139,8 @@ impl Process {
                 jobs.push(job);
             }
             pool.signature_count -= signature_count;
+            pool.bypass_count =
+                pool.find_first_admission().map_or(0, |_| pool.bypass_count + signature_count);
             pool.next_round_at = now + ROUND_INTERVAL;
             let cost = env.settings.processor.get_verification_cost();
             env.processors.push_work(
@@ -147,7 +164,7 @@ impl Process {
         jobs: Vec<VerificationJob>,
         env: &mut Environment,
     ) {
-        self.verification.idle_workers.push(worker);
+        self.verification.idle_workers.insert(worker);
         for job in jobs {
             match job {
                 VerificationJob::Batch { batch, is_urgent } => {
