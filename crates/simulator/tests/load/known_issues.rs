@@ -13,7 +13,7 @@ const MAX_WAIT_MS: f64 = COMMIT_RESUME_TIMEOUT.as_millis() as f64;
 #[test]
 #[should_panic(expected = "an honest request waits over 5 s")]
 fn consecutive_lost_draws_cause_no_stall() {
-    for seed in [38, 72].into_iter().chain(1..=100) {
+    for seed in [28, 32].into_iter().chain(1..=100) {
         let report = run_strategy(read_workload("search/world"), "lost_draws", seed);
         if report.count_lost_draws() >= 2 {
             assert_bounded_wait(&report);
