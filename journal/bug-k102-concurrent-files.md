@@ -8,6 +8,6 @@
 
 **Fix.** The streams of a run share one connection per validator. The 20 runs then finished in 6 s.
 
-**Test.** `clones_with_other_homes_share_one_connection_per_validator` in `crates/node/src/api/tests/client_connections.rs`.
+**Test.** `clones_with_other_homes_share_one_connection_per_validator` in `crates/node/src/api/tests/client_connections.rs`. With a pool for each clone it fails, with 16 connections.
 
 **Cost.** With fewer than 32 validators, up to four streams share the TLS work of one connection. This was not measured.

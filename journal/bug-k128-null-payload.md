@@ -8,6 +8,6 @@
 
 **Fix.** It is recorded as `null`. Beside `payload_base64` it is still ignored.
 
-**Test.** `a_null_payload_is_recorded_as_written_unless_the_row_has_base64` in `crates/client/src/record_file/tests.rs`.
+**Test.** `a_null_payload_is_recorded_as_written_unless_the_row_has_base64` in `crates/client/src/record_file/tests.rs`. It fails with this fix reverted.
 
 **Cost.** None.

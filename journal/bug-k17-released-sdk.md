@@ -17,4 +17,5 @@ record, or the fault of the trade id. The command of 9913da4 now prints it after
 certificates never counts enough refusals, and retries as before. A stream without credit and without a gRPC library must send `user-agent`.
 
 **What cannot be fixed.** The retry cannot return its certificate. The released SDK requires an entry with its own key and that id, and
-recording one would repeat the record. `a_retry_under_another_key_gets_a_certificate_that_the_first_sdk_accepts`, in the same file, is expected to fail.
+recording one would repeat the record, against R2. A validator cannot relabel the recorded entry either: its key is in the
+signed envelope, which the certified leaf covers. So only a change of the released SDK can end this, and 0.2.0 has it. `a_retry_under_another_key_gets_a_certificate_that_the_first_sdk_accepts`, in the same file, is expected to fail.

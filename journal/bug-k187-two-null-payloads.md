@@ -9,6 +9,6 @@ the code.
 
 **Fix.** The key counts as present, so the row is refused for having no payload.
 
-**Test.** `a_null_payload_is_recorded_as_written_unless_the_row_has_base64` in `crates/client/src/record_file/tests.rs`.
+**Test.** `a_null_payload_is_recorded_as_written_unless_the_row_has_base64` in `crates/client/src/record_file/tests.rs`. It fails with this fix reverted.
 
 **Cost.** None.

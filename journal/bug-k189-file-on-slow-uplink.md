@@ -17,6 +17,10 @@ Half of it takes 68 s at 1 Mbit/s. These single runs limit only the command's pa
 The finder's script also limits the validators' calls to each other, which send 130 kB/s on average, and more as the ledger grows. It passes at
 4 Mbit/s in 51 s. At 2 Mbit/s the command no longer times out, but the script ends it after 320 s with 50 rows.
 
+That failure is the script's. Its filter selects every packet to an API port, so the client's 2 Mbit/s also carry the calls and TCP acknowledgements of all ten validators,
+each of which reads a random range from a peer every second (T4). No client's uplink carries those. In a further pair of runs, the original ended with 36 rows after its class had
+carried 80 MB, all that fits in 320 s. With a filter for only the command's packets, the file took 68 s and 17 MB, while the validators sent 7.9 MB to API ports.
+
 Three attempts with only a window failed, the last with 48 rows after 320 s: a trace of the sockets showed two or three concurrent
 uploads, of which none completed before its timeout. Not counting a look-up's answer as timely made `backlog_behind_a_slow_uplink_drains`
 fail, and was dropped.

@@ -13,9 +13,9 @@
 
 **Cost.** None.
 
-**A related lead, left unchanged.** By reading, a row that is `new` keeps its unscoped id if the earlier record has other line ends. A later file with two such
-rows and `existing` then matches both records, which is what that option says. A scoped id would differ from that of 0.2.0, whose rows may be in flight.
+**A related lead, left unchanged.** A row that is `new` keeps its unscoped id if the earlier record has other line ends. A later file with two such
+rows and `existing` then matches both records, as a run confirmed, which is what that option says. A scoped id would differ from that of 0.2.0, whose rows may be in flight.
+Likewise `new` records the rows of an interrupted 0.1.0 run again, because that release named no file. Without the option the command refuses, and now names this case.
 
-**Tests that were restored.** `test_a_file_whose_payloads_differ_in_line_ends_resumes_after_a_conversion` checks exit statuses again, and its case with `new`
-is the expected failure `test_a_converted_file_that_mixed_line_ends_resumes_with_matching_rows_new`. `the_waiting_rows_of_one_trade_delay_no_other_trade`
+**A test that was restored.** `the_waiting_rows_of_one_trade_delay_no_other_trade`
 replaces the test of the removed `SigningQueue`.

@@ -11,6 +11,6 @@
 
 **Fix.** The length of the range and the interval follow the median duration of the last cross-checks. The linearizable head is still read every 5 s.
 
-**Test.** The tests in `crates/cli/src/commands/audit/pacing.rs`, on a model of the link.
+**Test.** The tests in `crates/cli/src/commands/audit/pacing.rs`, on a model of the link. All three fail with a fixed interval and length. None runs the command.
 
 **Cost.** Where most cross-checks take over 1 s, a validator's false history is found later. The first cross-check, and that of `--once`, have the full size.

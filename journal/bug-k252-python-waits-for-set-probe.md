@@ -13,4 +13,6 @@ fix, with the test `an_unknown_server_key_starts_a_set_query_before_the_first_pr
 **Test.** `test_a_submission_learns_rotated_keys_without_waiting_for_a_probe`, which failed before. One similar history run with the fix and one without it had no stall
 over 3 s. They had 12 and 18 set changes, and the original had 50.
 
+K289 is a second cause, which we could repeat.
+
 **Cost.** Two more handshakes after each such failure.

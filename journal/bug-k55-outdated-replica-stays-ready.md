@@ -19,5 +19,8 @@ remains necessary.
 case the 0.1.0 replica now logs an error, answers 503 and refuses the revoked key. That case expected it to keep
 following, so its check was adapted: it follows or fails visibly, and in both cases refuses the key.
 
+No right fix passes the original check. The released replica cannot apply a governance entry that it cannot decode. Withholding damage records while it follows would let one
+auditor suppress them, and recording them as another kind would hide them from `audit damage` of 0.2.0. Neither removes those that 0.2.0 has recorded.
+
 **Cost.** While an outdated replica follows, a calm ledger gets one more empty block per range, and the replica lags by
 that block. After a start it may become ready only with the next record. Its error wrongly names a disk failure.

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -76,6 +77,15 @@ def test_a_submission_learns_rotated_keys_without_waiting_for_a_probe(
         with Client(consortium, devnet.read_signer()) as client:
             client.submit(build_record(), TIMEOUT_S)
     assert len(consortium.committees) == 5
+
+
+def test_a_set_change_ends_the_backoff_of_a_submission(tmp_path: Path) -> None:
+    with Devnet(tmp_path) as devnet, devnet.open_client() as client:
+        client._client._submitter._router.resume_at = time.monotonic() + 10 * TIMEOUT_S
+        rotate_key(devnet, 3)
+        wait_for_set(devnet, 1)
+        client.get_latest_head(TIMEOUT_S)
+        assert client.submit(build_record(), TIMEOUT_S).entry.position > 0
 
 
 def wait_for_console_status(devnet: Devnet, genesis_path: Path) -> None:

@@ -33,6 +33,16 @@ class Router:
         self.pause_count = 0
         #: No request is sent before this monotonic time.
         self.resume_at = 0.0
+        self._set_count = len(consortium.committees)
+
+    def apply_set_change(self) -> bool:
+        """Returns whether the set has changed. Every API restarts then, so failures are forgotten."""
+        set_count, self._set_count = self._set_count, len(self._consortium.committees)
+        if set_count == self._set_count:
+            return False
+        self._avoidances.clear()
+        self.hints, self._change_count, self.pause_count, self.resume_at = (), 0, 0, 0.0
+        return True
 
     def is_avoided(self, validator: Validator) -> bool:
         return time.monotonic() < self._avoidances.get(validator, (0, 0))[0]

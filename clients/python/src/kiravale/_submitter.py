@@ -376,6 +376,11 @@ class Submitter:
                 self._postpone_set_probe()
                 self.start_task(self._reader.probe_validator_set(next(probe_indexes)))
             await asyncio.sleep(_WATCH_INTERVAL_S)
+            if self._router.apply_set_change():
+                self._timeout_count = 0
+                if self._send_timer:
+                    self._send_timer.cancel()
+                self._send_requests()
             now = read_clock_ms()
             for job in self._jobs.values():
                 if job.request.envelope.expires_at >= now:

@@ -21,7 +21,7 @@ use super::lookup::Lookup;
 use crate::commands::connection::Connection;
 
 const MATCH_ADVICE: &str = "If these rows are further events, add `--matching-rows new` to record them too.\n\
-    If they are the recorded events, as in a corrected or extended file, add `--matching-rows existing`.\n\
+    If they are the recorded events, as in a corrected or extended file or one that release 0.1.0 began, add `--matching-rows existing`.\n\
     If there are both, give each further event a request_id and add `--matching-rows existing`.";
 const UNKNOWN_FILE_ADVICE: &str = "This file may have recorded some of these rows itself; `kiravale timeline` shows when each was recorded.\n\
     Give each further event a request_id, and add `--matching-rows existing`.";
