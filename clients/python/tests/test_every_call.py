@@ -85,7 +85,7 @@ CONSOLE_ROUTES = [
     "entries/{position}/payload",
     "entries/{evidence_position}/evidence",
 ]
-LOCAL_RUST_METHODS = {"new", "get_consortium", "sign_governance"}
+LOCAL_RUST_METHODS = {"skip_failed_records", "new", "get_consortium", "sign_governance"}
 DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
 
 #: Takes the genesis file of its gateway.

@@ -36,7 +36,7 @@ class Router:
         self._set_count = len(consortium.committees)
 
     def apply_set_change(self) -> bool:
-        """Returns whether the set has changed. Every API restarts then, so failures are forgotten."""
+        """Returns whether the set has changed. That restarts every API, so it clears failures."""
         set_count, self._set_count = self._set_count, len(self._consortium.committees)
         if set_count == self._set_count:
             return False

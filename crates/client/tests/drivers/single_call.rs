@@ -44,6 +44,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let call = client.start_row_submission(record, FileId::default(), false);
             call.await?.await?;
         }
+        "start_own_row_submission" => {
+            client.start_own_row_submission(record, FileId::default()).await?.await?;
+        }
+        "submit_exclusive_row" => {
+            let request_ids = std::array::repeat(record.request_id);
+            client.submit_exclusive_row(record, FileId::default(), &request_ids).await?;
+        }
         "submit_signed" => assert_eq!(&client.submit_signed(request.clone()).await?.entry, entry),
         "clone_with_home" => _ = client.clone_with_home(None)?.submit(record).await?,
         "get_outcome" => {
