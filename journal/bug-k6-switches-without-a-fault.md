@@ -38,4 +38,5 @@ chunk twice meets it. That [doubled the control bytes](circuit-breaker.md#the-co
 | 80 Mbit/s | 1, 1 | 3.83 s, 3.81 s |
 
 So we removed them again. Only the first blockage switches, which fits the slow start of the lanes' unused TCP connections. To warm those, a lane would have to
-send twice whenever its rate rises, which worsens the load step above; we did not build that.
+send twice whenever its rate rises. We tried that too: a lane copied its chunks to TCP until that had carried eight times the bytes in flight. The first
+blockage still caused a switch in three of five runs, against six of six without copies, so we removed it. On that saturated machine the longest commit took up to 8.5 s.

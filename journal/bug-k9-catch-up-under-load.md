@@ -1,4 +1,4 @@
-# K9: catch-up was slower than the ledger grew (partly open)
+# K9: catch-up was slower than the ledger grew
 
 **Found by** model-made runs on [real machines](thousand-machines.md), and one of two runs of `catch_up_50gb.toml`. Optimistic mode returned only
 after the load. We reproduced the lossy case with processes in network namespaces, kernel TCP, a round trip of 300 ms and 2% loss. On 50 Mbit/s,
@@ -71,9 +71,46 @@ of the fixes gave 5.31 in 21 s at 8 Mbit/s, and 8.34 in 67 s at 2.
 
 **Cost.** A heartbeat has one more byte. A link returns to UDP up to 32 s after a long blockage, instead of 0.5 s. A process's first download takes a few more round trips.
 
-## Open
+## Fetches that duplicated the download
 
-- **A link with little spare capacity.** For its last 128 blocks a validator also receives the live batches, and fetches those that it lacks. With 2% loss, 50 Mbit/s and a load of 15,
-  it received 206 MB in 120 s, fell from 21 to over 50 MB behind, and BFT mode lasted. We tried no fix: a later subscription could keep a slow validator from ever joining the live path.
-  `test_optimistic_mode_returns_on_a_link_with_three_times_the_load` is an expected failure with no loss. It passes on a link with five times the load. With no gap, optimistic mode returned in three of three runs, and ended again in the one on the busiest machine.
-- **With 31 validators, all traffic still exceeds twice the gap** on 2 Mbit/s, and for a gap of a few MB on 8. This has no test.
+Batch fetches paused only once a target was 300 ms old. So they ran before the first download, and again after each target was reached. On a link with
+three times the load they took half of it, which kept the validator behind. They now pause at once while it does not vote, and for 30 s after that also between targets.
+
+| End of the pause between targets | Optimistic mode on that link |
+|---|---|
+| The head is under 2 s old; under 1 s | Did not return |
+| The head is under 0.4 s old | Returned, but a distant validator's head is never that recent |
+| The peers' heights are reached, which we chose | Returned in five of five runs |
+
+The 30 s limit exists because only fetches return a validator to the live path while an owner withholds its batches.
+`no_batch_is_fetched_before_or_between_the_downloads_of_a_start` is the deterministic test. `test_optimistic_mode_returns_on_a_link_with_three_times_the_load`
+is no longer an expected failure. Both fail without the fix. With 2% loss, 50 Mbit/s and a load of 15, optimistic mode returned after 82 s in one run.
+An idle gap of 18 MB now takes 19.0 to 20.8 MB, against 25.7 and 28.7.
+
+## The traffic of a start with 31 validators
+
+A validator that downloads and does not vote detects no failure, so it needs few heartbeats. The wire format is unchanged.
+
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| Five heartbeats per second on each link | One, in both directions | `only_a_peer_that_downloads_and_does_not_vote_gets_fewer_heartbeats` |
+| Late answers made it repeat its query, and each answer has a head | No repetition during a download | `download_before_the_first_vote_needs_one_heartbeat_per_second` |
+| Each peer sent the instance's certificates six times | They wait for the end of the download | `instance_messages_for_a_peer_that_only_downloads_are_resent_once_afterwards` |
+| Repeated heads, which also lengthen the parity of later heartbeats | An unchanged head waits 25.6 s | `head_for_a_lagging_peer_is_resent_at_growing_intervals` |
+| By reading: congested peers were polled for later sets | A connected peer is not polled | None |
+
+All bytes received, divided by the gap, in single runs at 300 ms on a saturated machine:
+
+| Blocks | Mbit/s | Gap in MB | Before | After |
+|---|---|---|---|---|
+| Large | 8 | 12 | 1.63, 23 s | 1.32, 20 s |
+| Large | 8 | 2.4 | | 1.88, 7 s |
+| Large | 2 | 8.4 | | 1.87, 64 s |
+| Large | 2 | 4 | **6.92**, 98 s | **2.16**, 38 s |
+| Small | 8 | 1.5 to 2 | **5.31**, 21 s | **2.26**, 6 s |
+| Small | 2 | 2 | **8.34**, 67 s | **2.39**, 19 s |
+
+**Cost.** Peers count such a validator as alive for 2.5 s after a failure that closes no connection. Two expectations of existing tests fell with the traffic that they count.
+
+**What remains.** A start costs about 2 MB whatever the gap: 90 links with post-quantum handshakes, their probes, and each peer's certificates. So all
+traffic exceeds twice a gap of a few MB. A validator that falls behind while it votes keeps its frequent heartbeats, because it must detect a silent sequencer.

@@ -1,4 +1,4 @@
-"""An open bug. Only `pytest.fail` counts as the expected failure."""
+"""Catch-up under load, on a link with little spare capacity."""
 
 import itertools
 import json
@@ -45,10 +45,6 @@ def run_load(devnet: Devnet) -> Iterator[None]:
         list(results)
 
 
-# Not strict: a busy machine offers less load, which leaves enough of the link.
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=False, reason="live batches duplicate the download"
-)
 def test_optimistic_mode_returns_on_a_link_with_three_times_the_load(new_devnet: Devnet) -> None:
     devnet = new_devnet
     path = devnet.stop_devnet_validator(3)
