@@ -8,7 +8,9 @@
 
 **Fix.** It repeats each validator's cross-check for a third of `--timeout-s`, and keeps a response that is arriving. It then names each validator
 that it has not checked, with the cause. The exit status stays 0, because the entries are verified and the command must work while f validators are down.
+The periodic cross-checks no longer run with `--once`: on a slow link their responses made every final one time out. A long transfer that fails is repeated once, with one entry.
 
-**Test.** `test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator` fails without the fix.
+**Test.** `test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator` fails without the fix, and
+`test_a_single_audit_cross_checks_every_validator_over_a_slow_link` with the periodic cross-checks.
 
 **Cost.** While a validator is down the command takes 10 s longer. On a slow link it waits for up to 17 entries from each validator.

@@ -158,6 +158,18 @@ def test_compare_completes_on_a_link_with_less_than_4_kib_s_per_validator(tmp_pa
         devnet.run_command("audit", "compare", "--genesis", gateway.genesis_path)
 
 
+def test_a_single_audit_cross_checks_every_validator_over_a_slow_link(tmp_path: Path) -> None:
+    """The responses of one cross-check outlast the retry period of 5 s."""
+    with Devnet(tmp_path) as devnet, Gateway(devnet, tmp_path) as gateway:
+        command = ["audit", "follow", "--once", f"--state={tmp_path}/audit.json"]
+        with devnet.open_client() as client:
+            client.submit(build_record(bytes(DOCUMENT_BYTES)), TIMEOUT_S)
+        devnet.run_command(*command)
+        gateway.rate_bytes_s = 200_000
+        output = devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
+    assert "not cross-checked" not in output
+
+
 def test_a_validator_that_sends_slowly_is_left(ledger: Devnet, tmp_path: Path) -> None:
     def check_read(read: ReadDocuments, directory: Path) -> None:
         with Gateway(ledger, directory) as gateway:

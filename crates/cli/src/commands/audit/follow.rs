@@ -119,7 +119,8 @@ async fn verify_ledger(
     let mut reported = initial;
     let result = tokio::select! {
         result = verify_entries => result,
-        result = repeat_cross_checks => result,
+        // On a slow link their responses would delay those of `complete_cross_checks` beyond its timeout.
+        result = repeat_cross_checks, if !arguments.once => result,
         result = repeat_periodically(CROSS_CHECK_INTERVAL, check_head) => result,
         result = repeat_periodically(SAVE_INTERVAL, async || {
             let current = *state.borrow();
@@ -241,8 +242,14 @@ async fn complete_cross_checks(
     let deadline = Instant::now() + retry_period;
     let checks = client.get_consortium().get_committee().iter_validators().map(async |validator| {
         let mut cause = format!("timeout after {retry_period:?}");
-        while Instant::now() < deadline {
-            let check = cross_check(client, validator, state, Pacing::default().entry_count);
+        for attempt_index in 0.. {
+            let entry_count = match attempt_index {
+                _ if Instant::now() < deadline => Pacing::default().entry_count,
+                // The first attempt has failed during a long transfer.
+                1 => 1,
+                _ => break,
+            };
+            let check = cross_check(client, validator, state, entry_count);
             let Ok(outcome) = limit_stall(retry_period, check).await else { break };
             match outcome? {
                 CrossCheck::Complete => return Ok(()),
