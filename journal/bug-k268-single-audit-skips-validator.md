@@ -13,4 +13,4 @@ The periodic cross-checks no longer run with `--once`: on a slow link their resp
 **Test.** `test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator` fails without the fix, and
 `test_a_single_audit_cross_checks_every_validator_over_a_slow_link` with the periodic cross-checks.
 
-**Cost.** While a validator is down the command takes 10 s longer. On a slow link it waits for up to 17 entries from each validator.
+**Cost.** While a validator is down the command takes 10 s longer. On a slow link it waits for up to 17 entries from each validator: 46 s instead of 13 s with 13 validators, records of 200 KB and 2 Mbit/s.

@@ -240,6 +240,26 @@ async def wait_forever(*_: object) -> None:
     await asyncio.Event().wait()
 
 
+def test_a_client_waits_only_once_for_a_silent_validator(
+    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def run_reads() -> None:
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
+            reader = client._reader
+            silent_validator = reader.order_validators()[1]
+
+            async def call_validator(server: ValidatorClient) -> None:
+                if server.validator == silent_validator:
+                    await wait_forever()
+
+            await reader.collect_answers(call_validator, lambda it: it.quorum)
+            monkeypatch.setattr(reader, "_response_timeout_s", 2 * TIMEOUT_S)
+            await reader.collect_answers(call_validator, lambda it: it.weak_quorum)
+            await reader.collect_answers(call_validator, lambda it: it.quorum)
+
+    asyncio.run(asyncio.wait_for(run_reads(), TIMEOUT_S))
+
+
 def test_unanswered_lookups_do_not_block_other_reads(
     ledger: Devnet, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
 from collections.abc import Callable, Iterable
@@ -48,6 +49,8 @@ class Reader:
         #: The index in `order_validators` after the one that answered the last probe.
         self._next_probe_index = 0
         self._preferred_member = home_member
+        #: By member, the time of its validator's last answer. Those with the latest are asked next.
+        self._answer_times: dict[str, float] = {}
         #: The order of the others is random but fixed, so that reads share connections.
         self._order_seed = random.randbytes(16)
 
@@ -253,6 +256,7 @@ class Reader:
                         return [answer]
                     continue
                 answers.append(answer)
+                self._answer_times[call.client.validator.member] = time.monotonic()
                 if is_final or len(answers) == 1:
                     self._preferred_member = call.client.validator.member
                 needed_count = answer_count - len(answers)
@@ -270,6 +274,7 @@ class Reader:
     def order_validators(self) -> list[Validator]:
         validators = list(self.session.consortium.validators)
         random.Random(self._order_seed).shuffle(validators)
+        validators.sort(key=lambda it: -self._answer_times.get(it.member, -math.inf))
         return sorted(validators, key=lambda it: it.member != self._preferred_member)
 
     def _choose_error(self, errors: list[UnavailableError]) -> UnavailableError:
