@@ -13,7 +13,8 @@ use crate::ordering::ErrorReceipt;
 use crate::submission::Job;
 use crate::{Error, Record};
 
-/// The future outcome of a request. Dropping it does not withdraw the request.
+/// The future outcome of a request. Dropping it does not withdraw the request. Once every clone of
+/// its client and all their submissions are dropped, nothing more is sent, and the outcome is unknown.
 #[must_use = "only the outcome tells whether the request was recorded"]
 pub struct Submission {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
