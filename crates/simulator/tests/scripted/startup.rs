@@ -33,6 +33,17 @@ fn start_waits_for_a_quorum_of_answers_with_its_own_nonce() {
 /// D3: every ledger loses its blocks. `a` was down while they committed, so its log lacks them too.
 #[test]
 fn start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs() {
+    check_heights_after_power_loss(1);
+}
+
+#[test]
+#[should_panic(expected = "a validator serves less than the certified height")]
+fn start_of_a_non_voter_waits_for_a_block_whose_certificate_was_lost() {
+    check_heights_after_power_loss(0);
+}
+
+/// `a`, which was down, may serve `max_missing_block_count` blocks less than were certified.
+fn check_heights_after_power_loss(max_missing_block_count: u64) {
     let edit_settings = |settings: &mut Settings| {
         settings.parameters.pin_bft_mode = true;
         settings.max_ledger_sync_latency = Duration::from_secs(1 << 30);
@@ -51,8 +62,11 @@ fn start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs() {
             let statuses = nodes.map(|node| script.read_status(node));
             for (node, status) in nodes.iter().zip(&statuses) {
                 // The last certificate was unsynced, so only the voters know of its block.
-                let expected_height = height.0 - u64::from(*node == a);
-                assert!(status.phase == Phase::Starting || status.height.0 >= expected_height);
+                let expected_height = height.0 - u64::from(*node == a) * max_missing_block_count;
+                assert!(
+                    status.phase == Phase::Starting || status.height.0 >= expected_height,
+                    "a validator serves less than the certified height"
+                );
             }
             statuses.iter().all(|status| status.phase == Phase::Voting)
         })

@@ -83,6 +83,8 @@ pub(super) struct ReadResponse {
 pub(super) enum ReadError {
     #[error("validator is starting")]
     Starting,
+    #[error("validator has lost state, and reports no absence before it has rejoined")]
+    Rejoining,
     #[error("key {0} is revoked or suspended")]
     Revoked(PublicKey),
     #[error("validator cannot read its ledger")]
@@ -172,11 +174,15 @@ impl Handlers {
                 .budget
                 .charge_reply(call.caller.into(), ReplyKind::OutcomeQuery, 0)
                 .await;
+            let rejoin_check = self.check_rejoined();
             let reading = self.find_request(key, class).await?;
             if class == ReadClass::Essential {
                 charge.settle_cost((reading.count_cost_bytes() - RESPONSE_COST_BYTES) as usize);
             }
             reservation.settle_cost(reading.count_cost_bytes());
+            if reading.entries.is_empty() {
+                rejoin_check?;
+            }
             let head_time = reading.head.as_ref().map(|head| head.header.timestamp);
             let is_final =
                 !reading.entries.is_empty() || passed_expiry.is_none() || head_time > passed_expiry;
@@ -199,7 +205,7 @@ impl Handlers {
             let certificate = ledger.read_certificate(position, head)?;
             Ok(certificate.map_or_else(|| Reading::from_head(Some(head.clone())), Reading::from))
         };
-        self.serve_read(call, class, reservation, read).await
+        self.check_absence(self.serve_read(call, class, reservation, read)).await
     }
 
     pub(super) async fn read_range(
@@ -210,7 +216,8 @@ impl Handlers {
     ) -> Result<ReadResponse, ReadError> {
         let (class, max_bytes) = call.estimate_range_cost(max_count);
         let reservation = self.reserve_call(call, class, max_bytes).await?;
-        self.serve_range(call, reservation, start, max_count).await
+        let read = self.serve_range(call, reservation, start, max_count);
+        if max_count == 0 { read.await } else { self.check_absence(read).await }
     }
 
     /// Yields the head whenever it advances and, with `start`, every entry from there. A range is
@@ -395,6 +402,26 @@ impl Handlers {
             Phase::Starting => Err(ReadError::Starting),
             Phase::Rejoining | Phase::Voting | Phase::Replica => Ok(()),
         }
+    }
+
+    /// Must precede the read behind a claim of absence. A lost vote may have committed a block that no
+    /// peer's head shows yet, and only the Rejoin is certain to follow that block (D4).
+    fn check_rejoined(&self) -> Result<(), ReadError> {
+        match self.context.core.get_status().phase {
+            Phase::Starting => Err(ReadError::Starting),
+            Phase::Rejoining => Err(ReadError::Rejoining),
+            Phase::Voting | Phase::Replica => Ok(()),
+        }
+    }
+
+    /// Returns the response of `read`, unless it has no entry and [`Self::check_rejoined`] fails.
+    async fn check_absence(
+        &self,
+        read: impl Future<Output = Result<ReadResponse, ReadError>>,
+    ) -> Result<ReadResponse, ReadError> {
+        let rejoin_check = self.check_rejoined();
+        let response = read.await?;
+        if response.entries.is_empty() { rejoin_check.map(|()| response) } else { Ok(response) }
     }
 
     fn get_served_head(&self) -> Result<Option<Arc<CertifiedHead>>, ReadError> {

@@ -68,6 +68,7 @@ impl Handlers {
         }
         let max_bytes = (MAX_TIMELINE_BYTES + MAX_REQUEST_BYTES) as u64;
         let reservation = self.reserve_call(call, call.get_class(), max_bytes).await?;
+        self.check_rejoined()?;
         let head = self.get_served_head()?;
         let entry_count = head.as_ref().map_or(0, |head| head.header.entry_count);
         let positions =

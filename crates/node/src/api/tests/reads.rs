@@ -110,6 +110,25 @@ async fn starting_validator_serves_only_its_status() {
     assert!(client.get_entry(Position(0)).await.unwrap().is_some());
 }
 
+#[tokio::test]
+async fn rejoining_validator_serves_entries_but_reports_no_absence() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    let key = cluster.submit_records(&client, 1).await[0].entry.request.get_key();
+    cluster.validators[0].update_status(|status| status.phase = Phase::Rejoining);
+    let validator = client.select_validator(ValidatorIndex(0));
+    assert!(validator.get_head().await.unwrap().is_some());
+    assert!(validator.get_entry(Position(0)).await.unwrap().is_some());
+    assert!(validator.get_outcome(key).await.unwrap().into_certificate().is_some());
+    let errors = [
+        validator.get_entry(Position(1)).await.err(),
+        validator.read_range(Position(1), 1).await.err(),
+        validator.get_outcome(cluster.sign_request(1, b"").get_key()).await.err(),
+        validator.get_timeline_page("absent", Position(0)).await.err(),
+    ];
+    assert_eq!(errors.map(|it| matches!(it, Some(Error::Unavailable { .. }))), [true; 4]);
+}
+
 /// No failover hides a refused response here: each call goes to one honest validator.
 #[tokio::test]
 async fn every_read_of_an_honest_validator_verifies_while_the_ledger_grows() {
