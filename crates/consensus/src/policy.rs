@@ -219,7 +219,7 @@ pub const MAX_REQUEST_BUILD_TIME: Duration = Duration::from_micros(10);
 pub const BUILDS_PER_COMMIT: u32 = 3;
 /// What a sequencer's sync may take beyond twice a quorum's and half a round trip.
 pub const SLOW_DISK_MARGIN: Duration = ms(30);
-/// A sequencer is replaced once its disk has been slow for this long, and for this many blocks.
+/// A sequencer is replaced once its disk or its links have been slow for this long, and for this many blocks.
 pub const SLOW_DISK_TIMEOUT: Duration = ms(3000);
 /// See [`SLOW_DISK_TIMEOUT`]. An idle sequencer keeps reporting its last sync.
 pub const SLOW_DISK_BLOCK_COUNT: u64 = 4;

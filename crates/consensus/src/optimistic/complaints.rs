@@ -41,8 +41,8 @@ pub(super) struct Complaints {
     /// The signature and arrival time of each validator's last complaint, per cause.
     received: BTreeMap<ComplaintCause, BTreeMap<ValidatorIndex, (Signature, Duration)>>,
     repeat_at: BTreeMap<ComplaintCause, Duration>,
-    /// The time and committed height since which the sequencer has reported a slow disk.
-    slow_disk_since: Option<(Duration, Height)>,
+    /// The time and committed height since which the sequencer has had a slow disk or slow links.
+    slow_since: Option<(Duration, Height)>,
 }
 
 impl Complaints {
@@ -90,12 +90,13 @@ impl Complaints {
         })
     }
 
-    fn is_disk_slow(&mut self, context: &Context, sequencer: ValidatorIndex) -> bool {
+    fn is_sequencer_slow(&mut self, context: &Context, sequencer: ValidatorIndex) -> bool {
         let (env, height) = (&context.env, context.chain.get_height());
         let sync_duration = env.peers.get_sync_duration(sequencer).unwrap_or_default();
-        let since = self.slow_disk_since.unwrap_or((env.get_time(), height));
-        self.slow_disk_since = env.timing.is_disk_slow(sync_duration).then_some(since);
-        self.slow_disk_since.is_some_and(|(time, start_height)| {
+        let since = self.slow_since.unwrap_or((env.get_time(), height));
+        let is_slow = env.timing.is_disk_slow(sync_duration) || env.peers.are_links_slow(sequencer);
+        self.slow_since = is_slow.then_some(since);
+        self.slow_since.is_some_and(|(time, start_height)| {
             time + SLOW_DISK_TIMEOUT <= env.get_time()
                 && start_height.0 + SLOW_DISK_BLOCK_COUNT <= height.0
         })
@@ -113,9 +114,10 @@ impl Complaints {
         if !context.voter.is_enabled() || !context.env.peers.has_quorum() {
             return;
         }
-        let slow_disk =
-            self.is_disk_slow(context, sequencer).then_some(ComplaintCause::BatchDelayed);
-        for cause in find_causes(context, sequencer, pending_work).into_iter().chain(slow_disk) {
+        let slow_sequencer =
+            self.is_sequencer_slow(context, sequencer).then_some(ComplaintCause::BatchDelayed);
+        for cause in find_causes(context, sequencer, pending_work).into_iter().chain(slow_sequencer)
+        {
             let env = &mut context.env;
             if env.is_interval_due(self.repeat_at.entry(cause).or_default(), COMPLAINT_INTERVAL) {
                 let complaint = env.sign(Complaint { epoch, cause });

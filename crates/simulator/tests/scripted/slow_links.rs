@@ -67,3 +67,20 @@ fn timeouts_shrink_when_a_fast_quorum_returns() {
         script.require_progress(&[a, b, down])
     });
 }
+
+#[test]
+fn slow_links_abort_once_and_only_at_the_sequencer() {
+    for (slow_range, expected_epoch) in [(0..1, 1), (3..4, 3), (2..4, 1), (0..4, 1)] {
+        run_optimistic(|script| {
+            let nodes = script.assign_roles();
+            script.set_request_rate(5.0);
+            for (round_trip_ms, duration_s) in [(400, 40), (0, 5)] {
+                let round_trip = Duration::from_millis(round_trip_ms);
+                set_round_trip(script, &nodes[slow_range.clone()], round_trip);
+                script.run_for(Duration::from_secs(duration_s))?;
+                assert_eq!(script.read_status(nodes[1]).epoch.0, expected_epoch);
+            }
+            script.drain_clients()
+        });
+    }
+}
