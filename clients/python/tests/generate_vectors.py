@@ -59,7 +59,7 @@ from kiravale.receipt import (
     SearchContent,
     SignedReceipt,
 )
-from kiravale.request import Entry, EntryKind, Envelope, Request
+from kiravale.request import Entry, EntryKind, Envelope, Request, compute_link
 
 #: The path of a vector without its suffix, and its content.
 Vectors = Iterator[tuple[str, object]]
@@ -352,6 +352,27 @@ def generate_batch_evidence() -> Vectors:
     yield "invalid/evidence-batch-correct-request", build_evidence(forged, 0)
     yield "invalid/evidence-batch-missing-request", build_evidence(forged, 2)
     yield "invalid/evidence-batch-other-run", accuse(InvalidBatch(sign_batch(b"a"), 0, forged, 0))
+
+    hint = b"\x02" + request.envelope.request_id.bytes
+    linked = build_request(b"paid", after=compute_link(request.envelope.request_id, None))
+    for hint_count in [1, 2, 8]:
+        name = f"valid/evidence-batch-signature-{hint_count}-hints"
+        yield name, build_evidence(hint * hint_count + forged)
+    hinted = hint * 8 + linked.encode_bytes()
+    yield "valid/evidence-batch-after-8-hints", build_evidence(hinted + forged, 2)
+    yield "valid/evidence-batch-truncated-signature", build_evidence(request.encode_bytes()[:-30])
+    yield "valid/evidence-batch-truncated-payload", build_evidence(request.encode_bytes()[:-1])
+    # Admission refuses the first two, but honest released validators put them in batches.
+    for name, encoding in {
+        "link-without-hint": linked.encode_bytes(),
+        "blank-trade-id": build_request(trade_id=" ").encode_bytes(),
+        "correct-request-8-hints": hinted,
+        "9-hints": hint * 9 + forged,
+        "truncated-zero-payload": build_request(bytes(8)).encode_bytes()[:-1],
+        "unknown-kind": forged[:89] + b"\x04" + forged[90:],
+        "trade-id-not-utf8": forged.replace(b"LC-1", b"LC-\xff"),
+    }.items():
+        yield f"invalid/evidence-batch-{name}", build_evidence(encoding)
 
 
 def generate_read_evidence() -> Vectors:

@@ -8,6 +8,8 @@ from .receipts import ReceiptJudge
 from .validator_sets import SetHistory
 
 VOTE_TAG, BATCH_TAG = "kiravale/vote/v1", "kiravale/batch/v1"
+MAX_HINT_COUNT = 8
+ENTRY_KINDS = (*formats.CLIENT_KINDS, *range(128, 134))
 
 
 def verify_evidence(set_history: SetHistory, evidence: Json) -> int:
@@ -65,8 +67,15 @@ def _are_batches_conflicting(first: Json, second: Json) -> bool:
 
 
 def _parse_submission(data: bytes) -> formats.Request:
-    """In a batch, a hint of 17 bytes may precede a request."""
-    return formats.parse_request(data[17:] if data.startswith(b"\x02") else data)
+    """In a batch, up to `MAX_HINT_COUNT` hints of 17 bytes may precede a request."""
+    for _ in range(MAX_HINT_COUNT):
+        data = data[17:] if data.startswith(b"\x02") else data
+    request = formats.parse_request(data)
+    is_utf8 = request.trade_id.decode(errors="ignore").encode() == request.trade_id
+    is_truncated = len(request.payload) < request.payload_length
+    if request.kind not in ENTRY_KINDS or not is_utf8 or is_truncated:
+        raise FormatError("a request of the run has a malformed kind, trade_id or payload")
+    return request
 
 
 def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
@@ -74,12 +83,12 @@ def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
     digests = runs[offense["run_index"]] if offense["run_index"] < len(runs) else None
     if digests is None or digests["requests"] != sha256(run).hexdigest():
         return False
-    request = _parse_submission(run)
+    request = _parse_submission(run + bytes(formats.MAX_PAYLOAD_BYTES))
     for _ in range(offense["request_index"]):
         request = _parse_submission(request.payload[request.payload_length :])
-    payload = request.payload[: request.payload_length]
-    is_detached = len(payload) < request.payload_length
-    payload_digest = digests["detached_payload"] if is_detached else sha256(payload).hexdigest()
+    payload_digest = sha256(request.payload[: request.payload_length]).hexdigest()
+    if len(request.payload) - request.payload_length < formats.MAX_PAYLOAD_BYTES:
+        payload_digest = digests["detached_payload"] or payload_digest
     return (
         request.ledger_id != genesis.ledger_id
         or request.payload_digest.hex() != payload_digest

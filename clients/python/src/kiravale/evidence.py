@@ -26,8 +26,6 @@ from kiravale.receipt import FalseRead
 from kiravale.request import MAX_PAYLOAD_BYTES, read_submitted_envelope
 
 BATCH_TAG = "kiravale/batch/v1"
-#: A longer payload is detached from its run.
-_RUN_BYTES = 65_536
 
 
 @dataclass(frozen=True)
@@ -108,16 +106,16 @@ class InvalidBatch:
             or runs[self.run_index].requests != sha256(self.run).digest()
         ):
             return False
-        reader = ByteReader(self.run)
+        reader = ByteReader(self.run + bytes(MAX_PAYLOAD_BYTES))
         try:
             for _ in range(self.request_index):
                 reader.read_bytes(64 + read_submitted_envelope(reader).payload_length)
             envelope, signature = read_submitted_envelope(reader), reader.read_bytes(64)
-            payload_digest = runs[self.run_index].detached_payload
-            if not (payload_digest and reader.is_at_end() and envelope.payload_length > _RUN_BYTES):
-                payload_digest = sha256(reader.read_bytes(envelope.payload_length)).digest()
+            payload_digest = sha256(reader.read_bytes(envelope.payload_length)).digest()
         except FormatError:
             return False
+        if reader.offset > len(self.run):
+            payload_digest = runs[self.run_index].detached_payload or payload_digest
         return (
             envelope.ledger_id != consortium.ledger_id
             or envelope.payload_digest != payload_digest

@@ -36,6 +36,7 @@ MAX_PAYLOAD_BYTES = 256 << 10
 MAX_TRADE_ID_BYTES = 128
 _ENVELOPE_VERSION = 1
 _HINT_TAG = b"\x02"
+_MAX_HINT_COUNT = 8
 #: The fields from `version` to `payload_digest`.
 _FIXED_FIELDS = struct.Struct("<B32s32s16sQBI32s")
 _FORBIDDEN_TRADE_ID_CHARACTER = re.compile(
@@ -207,8 +208,10 @@ class HintedRequest(Request):
 
 
 def read_submitted_envelope(reader: ByteReader) -> Envelope:
-    """Reads an envelope of a batch, where a hint may precede it."""
-    if copy.copy(reader).read_bytes(1) == _HINT_TAG:
+    """Reads an envelope of a batch, where up to `_MAX_HINT_COUNT` hints may precede it."""
+    for _ in range(_MAX_HINT_COUNT):
+        if copy.copy(reader).read_bytes(1) != _HINT_TAG:
+            break
         reader.read_bytes(17)
     return Envelope.read_binary(reader)
 
