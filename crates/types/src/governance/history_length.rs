@@ -12,6 +12,8 @@ use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqA
 use super::ValidatorSetHistory;
 use crate::{CommitCertificate, Committee};
 
+/// Reading a file of this length whole is cheap, so it may have any formatting.
+const MAX_UNCHECKED_BYTES: u64 = 48 << 20;
 /// The most bytes before the end of the first valid change, between two, and after the last.
 const MAX_CHANGE_BYTES: u64 = 4 << 20;
 
@@ -32,7 +34,8 @@ impl ValidatorSetHistory {
     /// Fails if the file at `path` is long, and its changes after `known` do not explain that. It leaves
     /// I/O errors to the read that follows.
     pub fn check_file_length(path: &Path, known: Arc<Committee>) -> serde_json::Result<()> {
-        let is_long = path.metadata().is_ok_and(|it| it.is_file() && it.len() > MAX_CHANGE_BYTES);
+        let is_long =
+            path.metadata().is_ok_and(|it| it.is_file() && it.len() > MAX_UNCHECKED_BYTES);
         let Some(Ok(file)) = is_long.then(|| File::open(path)) else { return Ok(()) };
         let remaining_bytes = &Cell::new(MAX_CHANGE_BYTES);
         let mut reader = BufReader::new(LimitedReader { file, remaining_bytes });
