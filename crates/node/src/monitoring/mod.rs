@@ -68,7 +68,8 @@ pub(crate) fn check_readiness(
     status: &Status,
     ledger_time_lead: Duration,
 ) -> Result<(), &'static str> {
-    if status.has_wrong_clock {
+    // Without a quorum the estimates are old, and a pause before their receipt may have skewed them.
+    if status.has_wrong_clock && status.refusal != Some(RefusalReason::NoQuorum) {
         return Err("its clock or its ledger_time_offset_s is over 10 s from that of its peers");
     }
     if ledger_time_lead > MAX_LEDGER_TIME_LEAD {
@@ -175,5 +176,21 @@ async fn get_readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
     match monitor.check_readiness() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readiness_blames_no_clock_without_a_quorum() {
+        let status = Status {
+            phase: Phase::Voting,
+            refusal: Some(RefusalReason::NoQuorum),
+            has_wrong_clock: true,
+            ..Status::default()
+        };
+        assert_eq!(check_readiness(&status, Duration::ZERO), Err("no quorum is reachable"));
     }
 }
