@@ -29,4 +29,4 @@ have raced with commits and checks, and made a crash look like damage. Repairs u
 On four processes with a gap of 300 MB, the peak of an empty validator fell from 585 to 349 MiB. No gap of over 1 GiB was run.
 
 **Cost.** A change of validator protocol 3. One restart of the instance per long gap; a restart before it repeats the gap's download. A follower
-of 0.2.0 cannot pass such a gap. A check still reads from each segment of a gap to its end, so its time is quadratic in the gap.
+of 0.2.0 cannot pass a gap of over 1 GiB. A check still reads from each segment of a gap to its end, so its time is quadratic in the gap.

@@ -78,7 +78,8 @@ impl Responder {
         let lock = self.followers.locks.lock().entry(key).or_default().clone();
         let mut warned_at = lock.lock().await;
         let encode_frame = |response: Response| (Bytes::from(encode(&response)), response);
-        let mut answer = self.answer_request(request, received_at, encode_frame).await;
+        let mut answer =
+            self.answer_request(request, received_at, !is_outdated, encode_frame).await;
         if is_outdated {
             if warned_at.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
                 *warned_at = Some(Instant::now());

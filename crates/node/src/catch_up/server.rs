@@ -83,7 +83,8 @@ impl Responder {
         let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));
         let serve_request = async |(request, received_at): (Request, Instant)| {
             let encode_frame = move |response: Response| response.encode_frame(request.request_id);
-            if let Some(frame) = self.answer_request(request, received_at, encode_frame).await {
+            if let Some(frame) = self.answer_request(request, received_at, true, encode_frame).await
+            {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
         };
@@ -95,6 +96,7 @@ impl Responder {
         self: &Arc<Self>,
         request: Request,
         received_at: Instant,
+        accepts_tail: bool,
         encode_frame: impl FnOnce(Response) -> T + Send + 'static,
     ) -> Option<T> {
         let _permit = self.read_permits.acquire().await.ok()?;
@@ -103,7 +105,7 @@ impl Responder {
         }
         let responder = self.clone();
         let task = tokio::task::spawn_blocking(move || {
-            encode_frame(responder.read_response(request).unwrap_or_else(|error| {
+            encode_frame(responder.read_response(request, accepts_tail).unwrap_or_else(|error| {
                 tracing::debug!(?request.query, %error, "cannot serve a request");
                 Response::Unavailable
             }))
@@ -111,10 +113,15 @@ impl Responder {
         task.await.ok()
     }
 
-    fn read_response(&self, Request { recent_head, query, .. }: Request) -> io::Result<Response> {
+    fn read_response(
+        &self,
+        Request { recent_head, query, .. }: Request,
+        accepts_tail: bool,
+    ) -> io::Result<Response> {
         match query {
             Query::Header { start_offset, byte_count } => {
-                let header = self.reader.export_range(start_offset, byte_count)?;
+                let header =
+                    self.reader.export_range_for(start_offset, byte_count, accepts_tail)?;
                 let (header, head) =
                     header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
                 let (Range { start, end }, header) = (header.get_positions(), header.into_header());

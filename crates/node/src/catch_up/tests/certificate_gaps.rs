@@ -136,3 +136,21 @@ async fn a_repair_takes_the_certificates_of_an_intact_source() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_outdated_follower_gets_a_gap_as_one_range() {
+    let fixture = TestConsortium::new(4, 1);
+    let (source, _directory) = create_source(&fixture, BLOCK_COUNT / 2, true);
+    let responder = spawn_responder(&fixture, &source, &CoreHandle::new(Default::default()));
+    let query = Query::Header { start_offset: 0, byte_count: 20 * INTERVAL_BYTES };
+    let request = Request { query, ..build_header_request(0) };
+    let current_frame = super::super::followers::encode_follower_request(request).to_vec();
+    for (frame, has_tail) in [(encode(&request), false), (current_frame, true)] {
+        let key = fixture.validator_keys[1].get_public_key();
+        let answer = responder.answer_follower(key, &frame).await.unwrap();
+        let Response::Header { header, .. } = decode(&answer).unwrap() else {
+            panic!("expected a range header");
+        };
+        assert_eq!(header.verify(&fixture.committee).unwrap().has_tail(), has_tail);
+    }
+}
