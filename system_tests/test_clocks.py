@@ -145,6 +145,12 @@ def test_a_validator_with_another_ledger_time_offset_is_not_ready(
     wait_until(lambda: run_doctor(cluster, 0)["validator"]["severity"] == "ok")
 
 
+def test_a_validator_that_boots_a_year_ahead_is_not_ready(cluster: Cluster) -> None:
+    cluster.inject_faults(0, clock_offset_ms=1000 * YEAR_S)
+    cluster.restart_validators(1, "rm -f clock.json")
+    wait_until(lambda: "not ready: its clock" in cluster.fetch_endpoint("/readyz"))
+
+
 def test_the_interval_between_damage_records_follows_ledger_time(cluster: Cluster) -> None:
     def record_damage(offset_s: int, expected_count: int) -> None:
         setting = f"ledger_time_offset_s = {offset_s}"

@@ -93,3 +93,18 @@ def test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer(
             stack.enter_context(devnet.start_command("following the ledger", "run", option))
             devnet.connect_to_api(3).close()
         devnet.wait_until_voting(3)
+
+
+def test_a_failed_move_of_the_next_key_is_retried(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    path = devnet.stop_devnet_validator(3) / "validator.key"
+    next_path = path.with_name("next-validator.key")
+    script = f'mount --bind {path} {path}; exec "$@"'
+    prefix = ("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh")
+    with devnet.run_validator(3, prefix):
+        rotate_key(devnet, 3)
+        live_key = next_path.read_text()
+        namespace = f"--target {devnet.find_process_id(3)} --user --mount --preserve-credentials"
+        devnet.run_script(f"nsenter {namespace} umount --no-mtab --lazy {path}")
+        wait_until(lambda: not next_path.exists())
+    assert path.read_text() == live_key

@@ -14,7 +14,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, V
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
-use crate::key_replacement::{record_rotation, replace_key_file};
+use crate::key_replacement::move_next_key;
 use crate::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
 use crate::state_replacement::complete_replacement;
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
@@ -220,13 +220,9 @@ impl DataDirectory {
         let next_keys = OwnKeys::new(next_key, committee);
         replace_log_key(&self.path, &keys.storage, &next_keys.storage)?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_keys.secret.get_public_key());
-        if let Err(error) = record_rotation(&self.path, ledger_id, &keys.secret, new_key) {
-            tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
-        }
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
-        match replace_key_file(&key_path, &self.path.join(Self::NEXT_KEY_FILE)) {
-            Ok(()) => tracing::info!("rotated the validator key"),
-            Err(error) => tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}"),
+        if let Err(error) = move_next_key(&self.path, ledger_id, &keys.secret, new_key) {
+            tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;
         Ok(next_keys)

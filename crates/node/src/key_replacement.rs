@@ -2,19 +2,27 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use kiravale_ledger::{Disk, read_from_device};
 use kiravale_proto::KeySuccession;
 use kiravale_types::encoding::{decode, encode};
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, PublicKey, SecretKey};
 use tempfile::NamedTempFile;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
+use crate::DataDirectory;
+use crate::data_directory::read_next_key;
 use crate::volumes::is_volatile;
 
 const SUCCESSION_FILE: &str = "key-succession";
 const MAX_SUCCESSION_BYTES: u64 = 4096;
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 /// Returns no rotation if the file is missing or invalid. Callers of the API verify the signatures.
 pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
@@ -25,8 +33,56 @@ pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
     })
 }
 
+/// Replaces `old_key` by the next key file, which holds `new_key`. The caller syncs `data_directory`.
+pub(crate) fn move_next_key(
+    data_directory: &Path,
+    ledger_id: &Digest,
+    old_key: &SecretKey,
+    new_key: PublicKey,
+) -> io::Result<()> {
+    if let Err(error) = record_rotation(data_directory, ledger_id, old_key, new_key) {
+        tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
+    }
+    let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
+        .map(|name| data_directory.join(name));
+    replace_key_file(&key_path, &next_path)?;
+    tracing::info!("rotated the validator key");
+    Ok(())
+}
+
+/// Repeats a failed [`move_next_key`] while only the next key file holds `live_key`, because the next
+/// rotation needs that file's name.
+pub(crate) async fn retry_key_move(
+    data_directory: PathBuf,
+    ledger_id: Digest,
+    live_key: PublicKey,
+) {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        sleep(delay).await;
+        let path = data_directory.clone();
+        if let Ok(Ok(())) = spawn_blocking(move || move_live_key(&path, &ledger_id, live_key)).await
+        {
+            return;
+        }
+        delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+fn move_live_key(data_directory: &Path, ledger_id: &Digest, live_key: PublicKey) -> Result<()> {
+    if read_next_key(data_directory)?.is_none_or(|key| key.get_public_key() != live_key) {
+        return Ok(());
+    }
+    let old_key = read_key_file(&data_directory.join(DataDirectory::KEY_FILE))?;
+    if old_key.get_public_key() != live_key {
+        move_next_key(data_directory, ledger_id, &old_key, live_key)?;
+        File::open(data_directory)?.sync_all()?;
+    }
+    Ok(())
+}
+
 /// Durably adds the signature of `new_key` by `old_key`.
-pub(crate) fn record_rotation(
+fn record_rotation(
     data_directory: &Path,
     ledger_id: &Digest,
     old_key: &SecretKey,
@@ -45,7 +101,7 @@ fn read_succession_file(path: &Path) -> Result<KeySuccession> {
 /// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic
 /// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of
 /// both paths.
-pub(crate) fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
+fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
     if !key_path.is_symlink() {
         return fs::rename(next_path, key_path);
     }

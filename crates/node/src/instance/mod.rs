@@ -37,7 +37,7 @@ use crate::driver::peer_input::PeerInput;
 use crate::faults::{CoreFaults, FaultSettings, apply_fault_changes};
 use crate::governance_submitter::GovernanceSubmitter;
 use crate::identity_files::IdentityFiles;
-use crate::key_replacement::load_key_succession;
+use crate::key_replacement::{load_key_succession, retry_key_move};
 use crate::log_recovery::is_log_upgraded;
 use crate::membership::{
     Follower, SetDiscovery, SetWatcher, build_follower_status, create_client, submit_matches,
@@ -182,6 +182,11 @@ impl Instance {
             keys.storage.clone(),
             client.clone(),
         ));
+        tokio::spawn(retry_key_move(
+            directory.path.clone(),
+            *committee.get_ledger_id(),
+            key.get_public_key(),
+        ));
         let probes = &environment.monitor.probes;
         probes.watch_runtime("api");
         probes.watch_consumer("core", core.inbox.clone());
@@ -250,7 +255,7 @@ impl Instance {
         instance.spawn_integrity_threads(integrity.clone(), lost_positions)?;
         let submitter =
             GovernanceSubmitter { client: client.clone(), key: key.clone(), api: api.clone() };
-        tokio::spawn(submit_matches(submitter.clone(), integrity));
+        tokio::spawn(submit_matches(submitter.clone(), directory.config.clone(), integrity));
         let reporter = environment.monitor.damage_reporter.clone();
         tokio::spawn(reporter.report_findings(submitter));
         let discovery = SetDiscovery::new(directory, committee.clone(), key, client);

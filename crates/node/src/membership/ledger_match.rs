@@ -1,14 +1,14 @@
 //! The Match of a validator that a quorum has added or reinstated (G3).
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use kiravale_client::Client;
 use kiravale_ledger::{CheckReport, StorageKey};
 use kiravale_types::governance::GovernanceEntry;
 use tokio::time::sleep;
 
-use crate::api::Api;
+use super::voting_preconditions::check_voting_preconditions;
+use crate::NodeConfig;
 use crate::data_directory::find_own_descriptor;
 use crate::driver::integrity::IntegrityContext;
 use crate::governance_submitter::GovernanceSubmitter;
@@ -17,6 +17,7 @@ use crate::log_recovery::replace_lost_log;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay after a submission, in which the ledger normally receives the entry.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+const LOG_INTERVAL: Duration = Duration::from_secs(60);
 /// A validator joins only once a recent certified head is at most this far ahead of its ledger.
 const MAX_LAG: Duration = Duration::from_secs(5);
 
@@ -24,14 +25,31 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 /// the key of `submitter`. It never returns.
 pub(crate) async fn submit_matches(
     submitter: GovernanceSubmitter,
+    config: NodeConfig,
     integrity: Arc<IntegrityContext>,
 ) {
     let GovernanceSubmitter { client, key, api } = &submitter;
     let own_key = key.get_public_key();
+    let mut logged_at: Option<Instant> = None;
     loop {
         sleep(CHECK_INTERVAL).await;
         let is_awaited = || api.get_chain_state().registry.find_match_height(&own_key).is_some();
-        if !is_awaited() || !is_caught_up(client, api).await || !is_awaited() {
+        if !is_awaited() {
+            continue;
+        }
+        let Ok(Some(latest)) = client.get_latest_head().await else { continue };
+        let ledger_time = latest.header.timestamp;
+        let lag = ledger_time.duration_since(api.get_chain_state().header.timestamp);
+        if lag > MAX_LAG || !is_awaited() {
+            continue;
+        }
+        if let Err(error) = check_voting_preconditions(&submitter, &config, ledger_time).await {
+            if logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
+                logged_at = Some(Instant::now());
+                let cause = format!("{error:#}");
+                tracing::error!(cause, "withholding the Match of a validator that could not vote");
+            }
+            sleep(RETRY_DELAY).await;
             continue;
         }
         // After its linearizable read, the client knows every set in which the key can have voted (G5).
@@ -67,9 +85,4 @@ fn check_storage(
         return None;
     }
     Some(report)
-}
-
-async fn is_caught_up(client: &Client, api: &Api) -> bool {
-    let Ok(Some(latest)) = client.get_latest_head().await else { return false };
-    latest.header.timestamp.duration_since(api.get_chain_state().header.timestamp) <= MAX_LAG
 }

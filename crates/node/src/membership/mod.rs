@@ -9,11 +9,12 @@
 //! | The ledger commits a seal that changes the set | After a delay, a new instance starts |
 //! | A silent peer, or one that dials, proves a later set | A new instance starts with that set, once the ledger has the seal or the core lacks its data |
 //! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
-//! | The registry awaits this validator's Match | It re-reads its ledger, and submits the Match |
+//! | The registry awaits this validator's Match | If it could vote, it re-reads its ledger and submits the Match |
 
 mod discovery;
 mod follower;
 mod ledger_match;
+mod voting_preconditions;
 
 use std::sync::Arc;
 use std::time::Duration;

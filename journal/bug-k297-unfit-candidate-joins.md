@@ -1,0 +1,17 @@
+# K297: a candidate that could not vote was added
+
+**Found by.** The model-made operations and storage tests. The slow clock was a regression: such a Match used to expire.
+
+**Symptom.** A candidate with a wrong clock, VRF key or peer address, or without `ledger_time_offset_s`, recorded its Match. The seal raised the
+quorum, and with one crashed validator of four nothing committed.
+
+**Cause.** The Match depended only on the candidate's files.
+
+**Fix.** Before its Match, a validator compares its VRF key, binds its peer address, and compares its time with that of f + 1 validators. A
+status has no offset, but the latest timestamp minus a validator's ledger time lead is a lower bound of its block time. So a ledger time that is ahead
+of all validators keeps nobody out, and f liars decide nothing.
+
+**Test.** `test_unfit_candidate.py`. Each of its four tests failed before. `test_a_validator_that_boots_a_year_ahead_is_not_ready` already passed.
+
+**Cost.** One round of status calls. The candidate cannot know of a firewall or of an offset that is too high. It misses a lacking offset
+if the latest head is older than that offset.

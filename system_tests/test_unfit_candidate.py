@@ -1,0 +1,80 @@
+"""A new member that could not vote records no Match until the cause is removed."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import pytest
+
+from system_tests.support import Devnet
+from system_tests.test_set_changes import (
+    get_set_number,
+    occupy_address,
+    reserve_address,
+    wait_for_set,
+)
+
+RUN_ARGUMENTS = ["run", "--data-directory=candidate"]
+
+
+@pytest.fixture
+def peer_address(new_devnet: Devnet) -> Iterator[str]:
+    """Creates the candidate's data directory, and its description in new.toml."""
+    with ExitStack() as stack:
+        address = reserve_address(stack)
+        new_devnet.run_script(
+            "kiravale keygen new.key; kiravale keygen governance.key\n"
+            "kiravale describe member member-4 --validator-key new.key"
+            f" --governance-key governance.key --peer-address {address}"
+            f" --api-address {reserve_address(stack)} > new.toml\n"
+            "kiravale init --join --data-directory candidate --key new.key\n"
+            """echo 'metrics_listen_address = "127.0.0.1:0"' > candidate/config.toml"""
+        )
+        yield address
+
+
+def start_refusing_candidate(devnet: Devnet, stack: ExitStack, expected_cause: str) -> None:
+    devnet.pass_proposal("propose add-validator new.toml", [0, 1, 2])
+    command = devnet.start_command("(recorded a|withholding the) Match.*\n", *RUN_ARGUMENTS)
+    assert expected_cause in stack.enter_context(command)[0]
+    assert get_set_number(devnet, 0) == 0
+
+
+def test_a_peer_address_that_cannot_be_bound(new_devnet: Devnet, peer_address: str) -> None:
+    with ExitStack() as stack:
+        with occupy_address(peer_address):
+            start_refusing_candidate(new_devnet, stack, peer_address)
+        wait_for_set(new_devnet, 1)
+
+
+@pytest.mark.usefixtures("peer_address")
+def test_the_vrf_key_of_another_key(new_devnet: Devnet) -> None:
+    devnet, path = new_devnet, new_devnet.working_directory / "new.toml"
+    keys = devnet.run_json_command("keygen", "new.key", "--show")
+    other_key = devnet.run_json_command("keygen", "other.key")["vrf_key"]
+    path.write_text(path.read_text().replace(keys["vrf_key"], other_key))
+    with ExitStack() as stack:
+        start_refusing_candidate(devnet, stack, "vrf_key")
+
+
+@pytest.mark.usefixtures("peer_address")
+def test_a_missing_ledger_time_offset(new_devnet: Devnet) -> None:
+    devnet, set_offset = new_devnet, "echo 'ledger_time_offset_s = 240' >> {}/config.toml"
+    with ExitStack() as validators:
+        # Validator 3 shares the wrong time of the candidate.
+        for validator in range(3):
+            devnet.run_script(set_offset.format(devnet.stop_devnet_validator(validator)))
+            validators.enter_context(devnet.run_validator(validator))
+        devnet.environment["KIRAVALE_LEDGER_TIME_OFFSET_S"] = "240"
+        with ExitStack() as stack:
+            start_refusing_candidate(devnet, stack, "ledger_time_offset_s")
+        devnet.run_script(set_offset.format("candidate"))
+        with devnet.start_command("serving metrics", *RUN_ARGUMENTS):
+            wait_for_set(devnet, 1)
+
+
+@pytest.mark.usefixtures("peer_address")
+def test_a_clock_that_is_ahead(new_devnet: Devnet) -> None:
+    path = new_devnet.working_directory / "candidate/faults.json"
+    path.write_text('{"clock_offset_ms": 60000}')
+    with ExitStack() as stack:
+        start_refusing_candidate(new_devnet, stack, "ahead of")
