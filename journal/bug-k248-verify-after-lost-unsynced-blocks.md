@@ -1,21 +1,18 @@
-# K248: `audit verify` named a bad position after a power loss
+# K248: `audit verify` names a bad position after a power loss (open)
 
 **Found by.** The model-made core test. Release 0.2.0 has it too.
 
-**Symptom.** `ledger/head` reached the disk before its blocks. Until the next start, `audit verify` exited with 1 and "block is
-truncated".
+**Symptom.** `ledger/head` reached the disk before its blocks. Until the next start, `audit verify` exits with 1 and "block is
+truncated". The message says that a power loss can explain it.
 
-**Cause.** Blocks need no fsync of their own, and the scan required every block up to the highest certificate.
+**Cause.** Blocks need no fsync of their own, and the scan requires every block up to the highest certificate.
 
-**Fix.** An editor who cuts the unsynced end produces the same ledger files, and that end is all of a small ledger, so it cannot simply
-be accepted. But a power loss needs a reboot, and `clock.json` names the boot in which the validator last ran. If that is another boot,
-and the failed block is unsynced and lacks bytes, the command verifies up to the last certificate before it, prints the number of later
-entries, and exits with 0. An editor who forges that file gains only what a cut with its metadata already gives. `--from` still
-refuses, because it would deny certified entries. A block snapshot that is read in the same boot still fails with the explanation, and
-so does the test's script, which emulates the power loss that way.
+**Attempt.** A power loss needs a reboot, so the command accepted unsynced blocks that lack bytes if `clock.json` named another boot.
+That did not cover a snapshot in the same boot. The model-made storage test then showed a worse bug: every copy on an auditor's
+machine is from another boot, and a payload with a run of zeros looks like a lost write. An edited amount gave status 0. The attempt is undone.
 
-**Test.** `verify_accepts_missing_blocks_only_if_a_reboot_preceded_their_sync` and
-`only_missing_bytes_of_an_unsynced_block_count_as_unwritten`.
+**Why no fix exists.** An editor can produce exactly the files that a power loss leaves, and the unsynced end is all of a small ledger.
+Only an fsync of the blocks before each write of `head` would rule those files out, at the cost of a second fsync per commit.
 
-**Cost.** On another machine, or after a reboot, a cut of a killed validator's unsynced blocks is reported in the output, and not by
-the status.
+**Test.** `verify_tells_a_power_loss_from_a_truncation` is the expected failure. `verify_refuses_zeros_in_unsynced_blocks_of_another_boot`
+replaces the attempt's test, which required status 0.

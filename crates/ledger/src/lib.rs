@@ -33,9 +33,9 @@ pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::{
     AppendedCommit, CertificateGap, CheckHandler, CheckReport, Corruption, DISCARDED_DIRECTORY,
     Damage, EntryRange, INDEX_DIRECTORY, ImportError, Ledger, LedgerChecker, LedgerOptions,
-    LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, RangeHeader,
-    SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, has_first_format, load_committee,
-    store_committee, try_load_committee,
+    LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, PlannedReopening,
+    RangeHeader, SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, has_first_format,
+    load_committee, store_committee, try_load_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

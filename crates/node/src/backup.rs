@@ -120,7 +120,7 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     check_restore_complete(data_path)?;
     let verify_backup = || {
         verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
-            || format!("{backup_path:?} does not verify; make a new backup in an empty directory"),
+            || format!("{backup_path:?} does not verify; keep it, and make a new backup in an empty directory"),
         )
     };
     let gaps = verify_backup()?;
@@ -379,7 +379,12 @@ fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledg
         &path,
         Arc::new(Committee::new(genesis)),
         // Only an interrupted copy leaves unsynced bytes here.
-        LedgerOptions { key, keeps_unsynced_bytes: false, ..Default::default() },
+        LedgerOptions {
+            key,
+            keeps_unsynced_bytes: false,
+            keeps_lost_length: true,
+            ..Default::default()
+        },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
 }

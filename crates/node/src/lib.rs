@@ -37,7 +37,6 @@ pub use api::FalseHistorySettings;
 pub use backup::{
     ConfigSource, RestoreReport, check_ledger_complete, create_backup, restore_backup,
 };
-pub use clock::was_run_in_other_boot;
 pub use config::NodeConfig;
 pub use core_handle::CoreHandle;
 pub use data_directory::{DataDirectory, init_data_directory};

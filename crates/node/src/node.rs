@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::{Disk, store_committee};
+use kiravale_ledger::{Disk, PlannedReopening, store_committee};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
@@ -83,8 +83,12 @@ impl Node {
                 Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
             },
             report_failure: Arc::new(move |error| {
-                let description = describe_failure(&error);
-                tracing::error!(error = format!("{error:#}"), "stopped voting {description}");
+                if let Some(reason) = error.chain().find_map(PlannedReopening::find_cause) {
+                    tracing::info!(%reason, "restarting to index stored blocks");
+                } else {
+                    let description = describe_failure(&error);
+                    tracing::error!(error = format!("{error:#}"), "stopped voting {description}");
+                }
                 let _ = commands.send(Command::Recover);
             }),
             #[cfg(feature = "fault-injection")]

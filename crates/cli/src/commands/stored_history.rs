@@ -74,7 +74,7 @@ impl Selection {
             selection.last_proof = Some((last.merkle_path, last.head));
             committee
         } else {
-            let scanner = scan_directory(path, known, false, |block| {
+            let scanner = scan_directory(path, known, true, |block| {
                 let entries: Vec<_> = block.iter_entries().collect();
                 for (leaf_hash, entry) in
                     Entry::compute_leaf_hashes(&entries).into_iter().zip(entries)
@@ -164,11 +164,11 @@ pub fn scan_archive(
 }
 
 /// The blocks that `visit` receives are certified history only if this succeeds. With
-/// `accepts_power_loss` it also succeeds, before the head, if unsynced blocks lack bytes.
+/// `accepts_torn_sector` it takes a last synced sector that does not verify from `tail-copy`.
 pub fn scan_directory(
     path: &Path,
     known: Arc<Committee>,
-    accepts_power_loss: bool,
+    accepts_torn_sector: bool,
     mut visit: impl FnMut(LedgerBlock),
 ) -> Result<LedgerScanner> {
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
@@ -181,8 +181,20 @@ pub fn scan_directory(
             Ok(block) => visit(block),
             Err(ScanError::Io(error)) => return Err(error).with_context(context),
             Err(ScanError::Corrupt(Corruption { height, position, reason })) => {
+                let resumed = match accepts_torn_sector {
+                    true => scanner.resume_with_tail_copy(&ledger_path, &mut visit),
+                    false => scanner.resume_with_tail_copy(&ledger_path, drop),
+                };
+                let mut resumed = resumed.with_context(context)?;
+                if let Some(resumed) = resumed.take_if(|_| accepts_torn_sector) {
+                    scanner = resumed;
+                    continue;
+                }
                 let explanation = match scanner.is_failed_block_unwritten() {
-                    Ok(true) if accepts_power_loss => break,
+                    _ if resumed.is_some() => {
+                        ". Only the last synced sector differs, which a power loss can tear, and tail-copy holds the \
+                        certified bytes. A start, `kiravale backup`, `kiravale restore` and --from use them"
+                    }
                     Ok(true) => {
                         ". That block was never synced, so a power loss or a snapshot can explain this. \
                         A start or `kiravale restore` keeps the blocks before it, and the validator recovers the rest"

@@ -376,35 +376,6 @@ fn restore_takes_the_configuration_of_a_backup_from_before_a_key_rotation() -> R
 }
 
 #[test]
-fn verify_accepts_missing_blocks_only_if_a_reboot_preceded_their_sync() -> Result<()> {
-    let workspace = Workspace::new();
-    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
-    // The first validator was killed, and the second was stopped.
-    for (directory, is_synced) in [("cluster/validator-3", false), ("later/data", true)] {
-        let verify = format!("{VERIFY} {directory}");
-        let count = parse_entry_count(&workspace.run_command(&verify));
-        let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
-        let bytes = fs::read(&path)?;
-        fs::write(&path, &bytes[..bytes.len() - 2000])?;
-        let write_boot_id = |id: &str| {
-            workspace.write_file(
-                &format!("{directory}/clock.json"),
-                format!(r#"{{"boot_id": {id:?}}}"#),
-            );
-        };
-        write_boot_id("earlier");
-        if !is_synced {
-            let output = workspace.run_command(&verify);
-            let omitted_count = parse_entry_count(output.split_once("Not verified").unwrap().1);
-            assert_eq!(parse_entry_count(&output) + omitted_count, count);
-            write_boot_id(&fs::read_to_string("/proc/sys/kernel/random/boot_id")?);
-        }
-        assert_contains(&workspace.run_failing_command(&verify), "the first bad position");
-    }
-    Ok(())
-}
-
-#[test]
 fn restore_keeps_the_later_sets_of_its_directory_and_of_the_genesis_file() {
     let workspace = Workspace::new();
     extract_fixture(&workspace, SECOND_RELEASE, &[]);
@@ -422,4 +393,88 @@ fn restore_keeps_the_later_sets_of_its_directory_and_of_the_genesis_file() {
         assert!(parse_sets(&read_sets(directory)) == parse_sets(&sets), "{directory}");
         workspace.run_command(&format!("{VERIFY} {directory}"));
     }
+}
+
+#[test]
+fn a_shorter_source_does_not_complete_a_backup_that_has_lost_its_end() -> Result<()> {
+    for (kept_bytes, removed_names) in [
+        (0, &["segments/00000000.segment"][..]),
+        (100, &[]),
+        (0, &["durable-length"]),
+        (0, &["certificates", "head", "tail-copy"]),
+    ] {
+        let workspace = Workspace::new();
+        extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+        let full_backup = "backup --data-directory later/data --output backup";
+        let count = parse_entry_count(&workspace.run_command(full_backup));
+        let path = workspace.get_path("backup/ledger");
+        let segment_path = path.join("segments/00000000.segment");
+        fs::File::options().write(true).open(segment_path)?.set_len(kept_bytes)?;
+        removed_names.iter().try_for_each(|name| fs::remove_file(path.join(name)))?;
+        for _ in 0..2 {
+            let message = workspace.run_failing_command(&format!("{BACKUP} backup"));
+            assert_contains(&message, "durable bytes");
+            assert_readers_refuse(&workspace, "backup", "durable bytes");
+        }
+        assert_eq!(parse_entry_count(&workspace.run_command(full_backup)), count);
+        assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
+    }
+    Ok(())
+}
+
+/// Returns the `backup` of a fixture, after `edit` has changed the last sector of its segment.
+fn edit_last_sector(edit: impl FnOnce(&mut [u8])) -> Workspace {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &[]);
+    let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+    let mut bytes = fs::read(&path).unwrap();
+    edit(bytes.chunks_mut(4096).last().unwrap());
+    fs::write(path, bytes).unwrap();
+    workspace
+}
+
+#[test]
+fn stored_history_is_read_through_a_torn_last_sector() -> Result<()> {
+    let (intact, torn) = (edit_last_sector(|_| {}), edit_last_sector(|bytes| bytes.fill(0x55)));
+    let count = parse_entry_count(&intact.run_command(&format!("{VERIFY} backup")));
+    let get =
+        format!("get --position {} --json --genesis cluster/genesis.json --from backup", count - 1);
+    assert_eq!(torn.run_command(&get), intact.run_command(&get));
+    let message = torn.run_failing_command(&format!("{VERIFY} backup"));
+    assert_contains(&message, "tail-copy holds the certified bytes");
+    fs::remove_file(torn.get_path("backup/ledger/tail-copy"))?;
+    assert_contains(&torn.run_failing_command(&get), "the first bad position");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "tail-copy holds the certified bytes")]
+fn verify_tells_a_torn_sector_from_an_edit() {
+    edit_last_sector(|bytes| bytes.fill(0)).run_command(&format!("{VERIFY} backup"));
+}
+
+/// Returns a workspace in which `edit` has changed the unsynced blocks of a validator of another boot.
+fn edit_unsynced_blocks(edit: impl FnOnce(&mut Vec<u8>)) -> Workspace {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster"]);
+    workspace.write_file("cluster/validator-3/clock.json", r#"{"boot_id": "earlier"}"#);
+    let path = workspace.get_path("cluster/validator-3/ledger/segments/00000000.segment");
+    let mut bytes = fs::read(&path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+    workspace
+}
+
+#[test]
+fn verify_refuses_zeros_in_unsynced_blocks_of_another_boot() {
+    let workspace = edit_unsynced_blocks(|bytes| bytes.rchunks_mut(2000).next().unwrap().fill(0));
+    let message = workspace.run_failing_command(&format!("{VERIFY} cluster/validator-3"));
+    assert_contains(&message, "the first bad position");
+}
+
+#[test]
+#[should_panic(expected = "That block was never synced")]
+fn verify_tells_a_power_loss_from_a_truncation() {
+    let workspace = edit_unsynced_blocks(|bytes| bytes.truncate(bytes.len() - 2000));
+    workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
 }

@@ -59,6 +59,8 @@ pub struct InvalidRecords {
     pub indexes: Range<u64>,
     /// The `end_offset` of a certificate before them, or 0.
     pub offset: u64,
+    /// Whether it is the placeholder of a certificate that this ledger has never had.
+    pub is_placeholder: bool,
 }
 
 #[derive(Debug)]
@@ -260,12 +262,16 @@ impl Certificates {
         Ok(())
     }
 
-    /// Durably stores `head` after a missing record for each interval since the last sparse one. The
-    /// checks report and fetch those.
+    /// Durably stores `head` after a placeholder for each interval since the last sparse record. The
+    /// checks fetch those, and report no damage.
     pub fn store_head_after_gap(&self, head: &StoredHead) -> io::Result<()> {
         let mut writer = self.writer.lock();
         let writer = writer.as_mut().expect("recovery precedes every commit");
-        writer.sparse_count += (head.end_offset - writer.sparse_end_offset) / self.interval_bytes;
+        for _ in 0..(head.end_offset - writer.sparse_end_offset) / self.interval_bytes {
+            let index = writer.sparse_count;
+            self.sparse_file.0.write_record(index, &self.build_placeholder(index))?;
+            writer.sparse_count += 1;
+        }
         self.append_sparse(writer, head).and_then(|()| self.sync_data())
     }
 
@@ -327,9 +333,20 @@ impl Certificates {
             match stored.map(|stored| stored.end_offset).filter(|&end| end <= max_offset) {
                 Some(end_offset) if end_offset > offset => previous = Some((index, end_offset)),
                 Some(offset) => {
-                    return Ok(Some(InvalidRecords { indexes: previous_index..index + 1, offset }));
+                    return Ok(Some(InvalidRecords {
+                        indexes: previous_index..index + 1,
+                        offset,
+                        is_placeholder: false,
+                    }));
                 }
-                None => return Ok(Some(InvalidRecords { indexes: index..index + 1, offset })),
+                None => {
+                    let is_placeholder = record == self.build_placeholder(index);
+                    return Ok(Some(InvalidRecords {
+                        indexes: index..index + 1,
+                        offset,
+                        is_placeholder,
+                    }));
+                }
             }
         }
         Ok(None)
@@ -478,6 +495,13 @@ impl Certificates {
     fn build_erased_record(&self, index: u64) -> Vec<u8> {
         let mut record = self.erasure_key.compute_mac(index, &[]).to_vec();
         record.resize(self.sparse_file.0.get_record_bytes(), u8::MAX);
+        record
+    }
+
+    /// Readers without the key see a missing record.
+    fn build_placeholder(&self, index: u64) -> Vec<u8> {
+        let mut record = self.erasure_key.compute_mac(index, &[b"placeholder"]).to_vec();
+        record.resize(self.sparse_file.0.get_record_bytes(), 0);
         record
     }
 

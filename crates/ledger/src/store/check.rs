@@ -60,6 +60,8 @@ pub struct Damage {
     pub positions: Range<Position>,
     /// The failed check.
     pub corruption: Corruption,
+    /// Whether only a certificate is missing, which the source of its block lacked. No file was changed.
+    pub is_placeholder: bool,
     /// The stored certificates that may be the damaged part.
     pub(super) certificate_indexes: Range<u64>,
 }
@@ -231,7 +233,11 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             let offset = invalid.offset.min(shared.get_byte_count() - 1);
             let damage = shared.describe_damage(offset, "a stored certificate is missing");
             start = invalid.indexes.end;
-            self.repair_certificates(Damage { certificate_indexes: invalid.indexes, ..damage })?;
+            self.repair_certificates(Damage {
+                certificate_indexes: invalid.indexes,
+                is_placeholder: invalid.is_placeholder,
+                ..damage
+            })?;
         }
         Ok(())
     }
@@ -314,7 +320,9 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     /// Records `damage`, and extends its offsets if it continues the last repair.
     fn begin_repair(&self, damage: &mut Damage) {
         self.shared.integrity.request_full_check();
-        self.shared.options.damage_log.record_positions(&damage.positions);
+        if !damage.is_placeholder {
+            self.shared.options.damage_log.record_positions(&damage.positions);
+        }
         let (Range { start, end }, last) = (damage.offsets.clone(), &self.last_repair);
         let is_continued = (last.start..=last.end).contains(&start);
         let byte_count = (end - start).max(u64::from(is_continued) * 2 * (last.end - last.start));

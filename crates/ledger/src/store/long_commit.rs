@@ -20,6 +20,7 @@ use super::shared::Shared;
 use crate::{ImportError, Ledger, LedgerBlock, LedgerReader};
 
 pub const WRITE_BYTES: usize = 16 << 20;
+const REOPENING_REASON: &str = "the sources of the new blocks have lost their certificates";
 
 /// Imported blocks that wait for their certificate. They do not survive the [`Ledger`].
 #[derive(Debug)]
@@ -76,6 +77,7 @@ impl Ledger {
     pub(super) fn begin_long_commit(&self) -> io::Result<()> {
         self.appender.wait_for_checkpoint();
         self.shared.sync_head()?;
+        self.shared.record_reopening(REOPENING_REASON);
         self.shared.close_files();
         Ok(())
     }
@@ -98,8 +100,7 @@ impl Ledger {
         let staged = self.staged.take().expect("blocks have just been staged");
         let Some(file) = &staged.file else { return Ok(staged.blocks) };
         self.store_staged_file(file, staged.offsets, head.clone())?;
-        let reason = "catch-up has stored blocks whose certificates the peers have lost";
-        Err(self.shared.record_reopening(reason).into())
+        Err(self.shared.record_reopening(REOPENING_REASON).into())
     }
 
     /// It refuses what recovery could not apply, and then changes nothing.

@@ -17,6 +17,7 @@ mod copy;
 mod discarded;
 #[cfg(feature = "fault-injection")]
 mod editor;
+mod failure;
 mod fingerprints;
 mod index;
 mod integrity;
@@ -45,6 +46,7 @@ pub use certificate_gaps::CertificateGap;
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
+pub use failure::PlannedReopening;
 pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
@@ -67,6 +69,9 @@ pub struct LedgerOptions {
     pub damage_log: DamageLog,
     /// Whether recovery keeps in `discarded/` the unsynced bytes that it removes.
     pub keeps_unsynced_bytes: bool,
+    /// Whether `durable-length` still covers synced bytes that are missing after recovery. Every scan
+    /// then fails until they are written again, which a ledger without catch-up needs.
+    pub keeps_lost_length: bool,
     /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
@@ -90,6 +95,7 @@ impl Default for LedgerOptions {
             disk: Disk::default(),
             damage_log: DamageLog::default(),
             keeps_unsynced_bytes: true,
+            keeps_lost_length: false,
             segment_bytes: 64 << 20,
             certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,
             checkpoint_interval_bytes: 64 << 20,

@@ -290,7 +290,10 @@ fn finish_recovery(
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
-    let stored_end = shared.segment_writer.find_stored_end()?.min(max_retained_end);
+    let stored_end = match shared.options.keeps_lost_length {
+        true => max_retained_end,
+        false => shared.segment_writer.find_stored_end()?.min(max_retained_end),
+    };
     // Each checkpoint syncs, which bounds the effect of an outdated or edited `durable-length`.
     let max_unsynced_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     let synced_offset = synced_offset.max(offsets.end.saturating_sub(max_unsynced_bytes));

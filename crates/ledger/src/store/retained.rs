@@ -14,6 +14,7 @@ use kiravale_types::{Committee, Height};
 
 use super::block_codec::count_block_bytes;
 use super::certificates::{StoredHead, get_content_bytes};
+use super::failure::PlannedReopening;
 use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
 use super::record_file::RecordFile;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
@@ -169,8 +170,8 @@ impl Shared {
     }
 
     /// Stops the ledger, and returns the error that names `reason`.
-    pub fn record_reopening(&self, reason: &str) -> io::Error {
-        let error = io::Error::other(format!("{reason}; reopening the ledger recovers them"));
+    pub fn record_reopening(&self, reason: &'static str) -> io::Error {
+        let error = io::Error::other(PlannedReopening(reason));
         self.record_failure(&error);
         error
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
-use kiravale_types::{CertifiedHead, Committee, Header, Height};
+use kiravale_types::{CertifiedHead, Committee, Height};
 
 use super::block_codec::{LENGTH_BYTES, peek_block_bytes};
 use super::certificate_gaps::{CertificateGap, GapFinder};
@@ -13,7 +13,7 @@ use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segments::Segments;
-use super::tail_copy::SyncedEnd;
+use super::tail_copy::{SyncedEnd, read_synced_end};
 use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerOptions, ScanError};
 
@@ -126,11 +126,6 @@ impl LedgerScanner {
         self.cursor.certified.offset
     }
 
-    /// Returns the header of the last block that has matched its certificate.
-    pub fn get_verified_header(&self) -> &Header {
-        &self.cursor.certified.parent
-    }
-
     /// Returns where the blocks so far have lost certificates. They are certified by later ones.
     pub fn get_certificate_gaps(&self) -> &[CertificateGap] {
         &self.gap_finder.gaps
@@ -154,6 +149,37 @@ impl LedgerScanner {
         Ok(start < end
             && self.has_lost_unsynced_blocks()?
             && self.segments.has_lost_writes(start..end)?)
+    }
+
+    /// After a failed scan of `directory`, passes the further blocks up to its last sync to `visit`, with
+    /// the last sector from `tail-copy`. If they verify, it returns a scanner of the later blocks.
+    pub fn resume_with_tail_copy(
+        &self,
+        directory: &Path,
+        mut visit: impl FnMut(LedgerBlock),
+    ) -> io::Result<Option<Self>> {
+        let (committee, start) = (self.committee.clone(), self.cursor.certified.clone());
+        let end = read_synced_end(directory, &committee)?;
+        let end = end.filter(|end| end.head.end_offset > start.offset);
+        let has_yielded_later_blocks =
+            self.cursor.get_offset() - start.offset >= MAX_WITHHELD_BYTES;
+        if end.is_none() || has_yielded_later_blocks {
+            return Ok(None);
+        }
+        let mut scanner = Self::open_at(directory, committee.clone(), start, end)?;
+        match scanner.try_for_each(|block| block.map(&mut visit)) {
+            Ok(()) if scanner.get_verified_bytes() > self.get_verified_bytes() => {
+                let start = scanner.cursor.certified.clone();
+                let height = start.parent.height;
+                let mut later = Self::open_at(directory, committee, start, None)?;
+                // The last certificate may be torn too.
+                later.target =
+                    later.target.filter(|it| it.head.header.height > height).or(scanner.target);
+                Ok(Some(later))
+            }
+            Err(ScanError::Io(error)) => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// Returns the certificate of `block`, the last one returned, if one is stored.

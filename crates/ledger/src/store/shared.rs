@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock};
 use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
+use super::failure::{UnusableLedger, copy_error};
 use super::index::{
     ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
 };
@@ -103,10 +104,6 @@ impl State {
         std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
     }
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("ledger must be reopened")]
-struct UnusableLedger(#[source] io::Error);
 
 impl Shared {
     pub fn check_usable(&self) -> io::Result<()> {
@@ -285,9 +282,4 @@ impl Shared {
 pub fn read_header(segments: &Segments, offset: u64) -> io::Result<Header> {
     let start = offset.saturating_add(LENGTH_BYTES as u64);
     Ok(decode(&segments.read_exact(start..start.saturating_add(HEADER_BYTES as u64))?)?)
-}
-
-fn copy_error(error: &io::Error) -> io::Error {
-    let copy_text = || io::Error::new(error.kind(), error.to_string());
-    error.raw_os_error().map_or_else(copy_text, io::Error::from_raw_os_error)
 }

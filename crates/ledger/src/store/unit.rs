@@ -73,6 +73,7 @@ impl Shared {
             positions: clamp_positions(corruption.position..end_position, &head.head.header),
             corruption,
             certificate_indexes: certificate_index.map_or(0..0, |index| index..index + 1),
+            is_placeholder: false,
         }))
     }
 
@@ -87,6 +88,7 @@ impl Shared {
             positions: clamp_positions(position..position, &header),
             corruption: Corruption { height, position, reason: reason.to_owned() },
             certificate_indexes: 0..0,
+            is_placeholder: false,
         }
     }
 

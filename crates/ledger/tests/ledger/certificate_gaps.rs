@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use kiravale_ledger::{CertificateGap, LedgerOptions, LedgerScanner};
+use kiravale_ledger::{
+    CertificateGap, ImportError, LedgerOptions, LedgerScanner, PlannedReopening,
+};
 use tempfile::TempDir;
 
 use crate::file_editor::find_record_bytes;
@@ -146,6 +148,10 @@ fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
         assert_contents(&behind.ledger, &behind.blocks);
     };
     assert!(error.to_string().contains("reopening the ledger recovers them"), "{error}");
+    let ImportError::Io(error) = error else { panic!("{error}") };
+    for error in [error, std::io::Error::other(reader.check_ledger().unwrap_err())] {
+        assert!(PlannedReopening::find_cause(&error).is_some(), "{error}");
+    }
     let mut behind = behind.reopen_ledger();
     assert_eq!(behind.ledger.get_lost_positions(), None);
     let offset = behind.ledger.get_reader().get_byte_count();
@@ -153,6 +159,7 @@ fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
     assert_contents(&behind.ledger, &intact.blocks);
     repair_ledger(&behind.ledger, &intact);
     assert_no_gap(&behind);
+    assert_eq!(behind.ledger.get_reader().get_damage_log().get_finding_count(), 0);
 }
 
 #[test]
@@ -233,5 +240,20 @@ fn only_missing_bytes_of_an_unsynced_block_count_as_unwritten() {
         let mut scanner = LedgerScanner::open(copy.path(), CONSORTIUM.committee.clone()).unwrap();
         assert!(scanner.any(|block| block.is_err()));
         assert_eq!(scanner.is_failed_block_unwritten().unwrap(), is_removed && segment_index == 10);
+    }
+}
+
+#[test]
+fn certificates_that_the_source_lacked_are_no_damage() {
+    for peer in [copy_long_gap().0, TestLedger::new(400)] {
+        let copy = copy_long_gap().0.reopen_ledger();
+        let reader = copy.ledger.get_reader();
+        assert!(repair_ledger(&copy.ledger, &peer) > 0);
+        assert_eq!(reader.get_damage_log().get_finding_count(), 0);
+
+        let edited = copy_long_gap().0;
+        zero_certificates(&edited, 0, 50);
+        repair_ledger(&edited.ledger, &peer);
+        assert!(edited.ledger.get_reader().get_damage_log().get_finding_count() > 0);
     }
 }

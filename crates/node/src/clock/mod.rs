@@ -191,28 +191,12 @@ fn read_boot_clock_ms() -> i64 {
     time.tv_sec * 1_000 + time.tv_nsec / 1_000_000
 }
 
-/// Returns whether the validator of `data_directory` last ran before this machine's boot, or on another
-/// machine, according to an unauthenticated file.
-pub fn was_run_in_other_boot(data_directory: &Path) -> bool {
-    /// The field that all versions of the file have.
-    #[derive(Deserialize)]
-    struct BootRecord {
-        boot_id: String,
-    }
-    read_clock_file::<BootRecord>(&data_directory.join(FILE_NAME))
-        .is_some_and(|file| fs::read_to_string(BOOT_ID_PATH).is_ok_and(|id| id != file.boot_id))
-}
-
-fn read_clock_file<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+/// Returns the filter that the owner of `key` stored at `path` since the boot.
+fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
     if is_irregular_file(path) {
         return None;
     }
-    parse_text_file(path, parse_json).ok()
-}
-
-/// Returns the filter that the owner of `key` stored at `path` since the boot.
-fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
-    let file: ClockFile = read_clock_file(path)?;
+    let file: ClockFile = parse_text_file(path, parse_json).ok()?;
     (ClockFile::new(file.filter, key).ok()? == file).then_some(file.filter)
 }
 

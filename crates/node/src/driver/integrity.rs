@@ -278,8 +278,15 @@ impl Repairer<'_> {
         fetch: impl AsyncFn() -> Option<T>,
     ) -> Result<T, ScanError> {
         let (context, Damage { offsets, positions, corruption, .. }) = (self.context, damage);
-        tracing::error!(?offsets, %corruption, "the stored ledger is damaged; fetching the range");
-        self.report.get_or_insert_with(|| context.open_report(positions));
+        if damage.is_placeholder {
+            tracing::info!(
+                ?offsets,
+                "asking for certificates that the source of their blocks lacked"
+            );
+        } else {
+            tracing::error!(?offsets, %corruption, "the stored ledger is damaged; fetching the range");
+            self.report.get_or_insert_with(|| context.open_report(positions));
+        }
         loop {
             match context.wait_for(fetch())? {
                 Some(range) => return Ok(range),

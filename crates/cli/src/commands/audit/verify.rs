@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
-use kiravale_types::Committee;
 use kiravale_types::archive::VerifiedArchive;
+use kiravale_types::{Committee, Header};
 
 use crate::commands::GenesisArgument;
 use crate::commands::stored_history::{open_archive, scan_archive, scan_directory};
@@ -26,10 +26,8 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
         return verify_archive_file(&arguments.path, &committee);
     }
     let started_at = Instant::now();
-    // Within one boot the page cache holds every unsynced byte, so only an edit removes one.
-    let accepts_power_loss = kiravale_node::was_run_in_other_boot(&arguments.path);
-    let scanner = scan_directory(&arguments.path, committee, accepts_power_loss, drop)?;
-    let header = scanner.get_verified_header();
+    let scanner = scan_directory(&arguments.path, committee.clone(), false, drop)?;
+    let header = scanner.get_head().map_or(Header::new_genesis(&committee), |head| head.header);
     if let gaps @ [first, ..] = scanner.get_certificate_gaps() {
         bail!(
             "stored certificates are lost between positions {} and {}, but later ones prove all {} entries. \
@@ -39,7 +37,7 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
             header.entry_count
         );
     }
-    let byte_count = scanner.get_verified_bytes();
+    let byte_count = scanner.get_byte_count();
     print_line(format_args!(
         "All {} entries are certified history.\nHeight {}, head {}, tree root {}\n\
          Verified {byte_count} bytes at {:.0} MB/s",
@@ -48,15 +46,6 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
         header.compute_hash(),
         header.tree_root,
         byte_count as f64 / 1e6 / started_at.elapsed().as_secs_f64()
-    ))?;
-    let Some(head) = scanner.get_head().filter(|head| head.header != *header) else {
-        return Ok(());
-    };
-    print_line(format_args!(
-        "Not verified: {} later entries, up to height {}. They were not synced before a reboot, and \
-         lack bytes. The next start recovers them.",
-        head.header.entry_count - header.entry_count,
-        head.header.height
     ))
 }
 
