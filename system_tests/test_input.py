@@ -41,7 +41,7 @@ class Trade:
 
     def submit_file(self, path: str, *options: str) -> tuple[int, int]:
         summary = self.devnet.run_json_command("submit", "--file", path, *options)
-        return summary["row_count"] - summary["existing_count"], summary["existing_count"]
+        return summary["new_count"], summary["existing_count"]
 
     def confirm_rerun(self, path: str) -> tuple[int, int]:
         """Checks that the wholly recorded file at `path` is refused until it is confirmed."""

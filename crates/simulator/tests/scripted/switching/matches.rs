@@ -99,11 +99,12 @@ fn require_match_after_rejoin(role_offset: usize) {
             };
             let message = Message::Match(script.sign(z, statement));
             script.inject_message(z, &[a, b, c], message);
-            // `z` reports that it could seal, so voters that accept its Match replace it as leader (S3).
+            // As leader, `z` reports that it could seal, so voters that accept its Match replace it (S3).
             for _ in 0..5000 {
                 script.run_for_ms(1)?;
                 for (destination, heartbeat) in heartbeats.take() {
-                    let message = Message::Heartbeat(Heartbeat { can_seal: true, ..heartbeat });
+                    let can_seal = heartbeat.can_seal || role_offset == 0;
+                    let message = Message::Heartbeat(Heartbeat { can_seal, ..heartbeat });
                     script.inject_message(z, &[destination], message);
                 }
             }
