@@ -3,7 +3,7 @@
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::coalition::Strategy;
 use kiravale_simulator::load::{LoadReport, LoadSettings, Processor};
-use kiravale_workload::{NonNegative, PayloadSize, Workload};
+use kiravale_workload::Workload;
 
 use crate::{get_path, read_workload, replace_load, run_to_completion};
 
@@ -52,6 +52,12 @@ fn batches_for_the_leader_alone_cause_no_stall_at_peak_load() {
     }
 }
 
+/// A backlog that does not drain needs this duration to delay a request by over 5 s.
+#[test]
+fn batches_for_the_leader_alone_cause_no_stall_in_18_s_of_peak_load() {
+    assert_no_stall(&run_strategy(read_peak_workload(18), "leader_only", 2));
+}
+
 #[test]
 fn relayed_empty_batches_cause_no_stall() {
     for seed in 1..=3 {
@@ -93,6 +99,21 @@ fn signature_flood_does_not_starve_admission() {
 fn colluders_that_fill_a_downlink_cause_no_stall() {
     let workload = replace_load(read_workload("search/world"), &[(7, 15)]);
     assert_no_stall(&run_strategy(workload, "downlink_flood", 1));
+}
+
+/// `consecutive_lost_draws_cause_no_stall` has the other seeds.
+#[test]
+fn fewer_than_two_lost_draws_cause_no_stall() {
+    let mut checked_count = 0;
+    for seed in 1..=12 {
+        let report = run_strategy(read_workload("search/world"), "lost_draws", seed);
+        if report.count_lost_draws() < 2 {
+            assert_no_stall(&report);
+            checked_count += 1;
+        }
+    }
+    // Two lost draws have a probability of at most (f / q)² = 23%.
+    assert!(checked_count >= 6, "only {checked_count} of 12 seeds have fewer than 2 lost draws");
 }
 
 #[test]
@@ -148,10 +169,8 @@ pub fn assert_no_stall(report: &LoadReport) {
     assert!(report.total.latencies.max_ms <= 1e3 * COMMIT_RESUME_TIMEOUT.as_secs_f64());
 }
 
-/// Runs the bytes of the peak load in a fortieth of its requests.
 fn require_peak_goodput(strategy_name: &str) {
-    let mut workload = replace_load(read_workload("search/peak"), &[(3, 1000), (2, 1000)]);
-    workload.payload = vec![PayloadSize { bytes: 27_800, weight: NonNegative(1.0) }];
+    let workload = read_peak_workload(5);
     let strategy = read_strategy(strategy_name);
     let report = run_to_completion(&workload, &LoadSettings::default(), Some(&strategy));
     assert_eq!(report.colluders.len(), 10);

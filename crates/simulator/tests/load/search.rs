@@ -65,6 +65,8 @@ fn starved_voters_fetch_all_missed_blocks_at_once() {
 }
 
 fn require_no_stall(strategy_name: &str) {
-    let (workload, strategy) = (read_workload("search/seven"), read_strategy(strategy_name));
-    assert_no_stall(&run_to_completion(&workload, &LoadSettings::default(), Some(&strategy)));
+    for workload_name in ["search/seven", "search/seven_world"] {
+        let (workload, strategy) = (read_workload(workload_name), read_strategy(strategy_name));
+        assert_no_stall(&run_to_completion(&workload, &LoadSettings::default(), Some(&strategy)));
+    }
 }
