@@ -31,6 +31,8 @@ pub struct RunReport {
     pub duration: Duration,
     /// The time from healing a quorum to the commit of a new request, if the run passed.
     pub resume_time: Option<Duration>,
+    /// Under overload, the wait of the first new request. `resume_time` starts after the backlog.
+    pub overload_wait: Option<Duration>,
     /// The coverage counters.
     pub branch_counts: BranchCounts,
     /// The latest trace lines and the final state of each node.
@@ -59,7 +61,9 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>, trace_line_count: usi
     let validator_count = validator_count.unwrap_or(get_validator_count(seed));
     let settings = Settings { trace_line_count, ..draw_settings(validator_count, seed) };
     let mut cluster = Cluster::new(settings).expect("validators start on initialized disks");
-    let result = catch_unwind(AssertUnwindSafe(|| Scenario::new(&mut cluster).run()));
+    let mut scenario = Scenario::new(&mut cluster);
+    let result = catch_unwind(AssertUnwindSafe(|| scenario.run()));
+    let overload_wait = scenario.overload_wait;
     let resume_time = result.as_ref().ok().and_then(|result| result.as_ref().ok().copied());
     let violation = result.map_or_else(
         |panic| {
@@ -75,6 +79,7 @@ pub fn run_seed(seed: u64, validator_count: Option<usize>, trace_line_count: usi
         head: *cluster.get_certifiable_head(),
         duration: cluster.get_now(),
         resume_time,
+        overload_wait,
         branch_counts: cluster.get_branch_counts(),
         trace: if trace_line_count > 0 { cluster.format_trace() } else { String::new() },
     }

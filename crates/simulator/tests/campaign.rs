@@ -1,6 +1,9 @@
 //! Fixed seeds of the random scenario.
 
-use kiravale_simulator::{CampaignReport, FIRST_SET_CHANGE_SEED, run_campaign, run_seed};
+use kiravale_simulator::{
+    COMMIT_RESUME_TIMEOUT, CampaignReport, FIRST_SET_CHANGE_SEED, is_seed_overloaded, run_campaign,
+    run_seed,
+};
 
 const TRACE_LINE_COUNT: usize = 300;
 
@@ -17,6 +20,16 @@ fn fixed_seeds_pass_and_cross_epochs() {
 fn full_lane_keeps_the_batches_of_its_owner() {
     for seed in [22_841, 43_872, 65_158, 80_636, 87_246] {
         assert_no_failure(&run_campaign(seed..seed + 1, None, 1));
+    }
+}
+
+#[test]
+fn first_new_request_of_fixed_overloaded_seeds_commits_within_5_s() {
+    for seed in (0..).filter(|&seed| is_seed_overloaded(seed)).take(50) {
+        let report = run_seed(seed, None, 0);
+        assert_eq!(report.violation, None, "{report}");
+        let wait = report.overload_wait.unwrap();
+        assert!(wait <= COMMIT_RESUME_TIMEOUT, "overload_wait is {wait:?} in seed {seed}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! No vote leaves before its record and the data that it vouches for are durable (D1).
 
 use std::collections::HashSet;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use kiravale_consensus::{Record, StateRecord};
 use kiravale_types::{BatchId, Digest, Height, Vote, VoteKind};
@@ -12,9 +13,14 @@ use crate::trace::{describe_batch, describe_vote, shorten};
 #[derive(Debug, Default, Clone)]
 pub(crate) struct LogIndex(HashSet<Item>);
 
+/// Every vote that one disk's log has ever held durably. Clones share the set.
+#[derive(Debug, Default, Clone)]
+pub(crate) struct SyncedVotes(Arc<Mutex<HashSet<Vote>>>);
+
 /// The part of a node's disk that survives a power loss.
 pub(crate) struct DurableState<'a> {
     pub(crate) log_files: &'a [LogIndex],
+    pub(crate) synced_votes: &'a SyncedVotes,
     pub(crate) ledger_height: Height,
 }
 
@@ -40,6 +46,23 @@ impl LogIndex {
     }
 }
 
+impl SyncedVotes {
+    pub(crate) fn insert_records(&self, records: &[Record]) {
+        self.lock_votes().extend(records.iter().filter_map(|record| match record {
+            Record::State(StateRecord::Message(message)) => Some(message.get_vote()?.body),
+            _ => None,
+        }));
+    }
+
+    pub(crate) fn copy_votes(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.lock_votes().clone())))
+    }
+
+    fn lock_votes(&self) -> MutexGuard<'_, HashSet<Vote>> {
+        self.0.lock().expect("no thread panics with the lock")
+    }
+}
+
 impl DurableState<'_> {
     pub(super) fn check_vote(&self, vote: &Vote, tree: &BlockTree) -> Result<(), Violation> {
         let require = |item: Item, describe: &dyn Fn() -> String| {
@@ -54,7 +77,8 @@ impl DurableState<'_> {
             file.0.iter().any(|item| matches!(item, Item::Vote(later) if later.kind == vote.kind && later.get_slot() > vote.get_slot()))
         };
         if let Err(violation) = require(Item::Vote(*vote), &|| "its record".to_owned())
-            && !self.log_files.iter().any(has_higher_mark)
+            && !(self.synced_votes.lock_votes().contains(vote)
+                && self.log_files.iter().any(has_higher_mark))
         {
             return Err(violation);
         }

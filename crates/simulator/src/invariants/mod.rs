@@ -18,7 +18,7 @@ use kiravale_types::{
 };
 
 pub(crate) use self::chain::BlockTree;
-pub(crate) use self::durability::{DurableState, LogIndex};
+pub(crate) use self::durability::{DurableState, LogIndex, SyncedVotes};
 pub(crate) use self::entries::EntryLog;
 pub(crate) use self::equivocations::SeenOffenses;
 use self::signatures::SignatureLog;

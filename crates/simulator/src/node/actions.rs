@@ -87,7 +87,11 @@ impl Node {
         world: &mut World,
     ) -> Result<(), Violation> {
         let ledger_height = self.disk.get_synced_height();
-        let durable = DurableState { log_files: &process.log.files, ledger_height };
+        let durable = DurableState {
+            log_files: &process.log.files,
+            synced_votes: &self.disk.synced_votes,
+            ledger_height,
+        };
         let (invariants, membership) = (&mut world.invariants, &process.membership);
         match action {
             Action::Send(Recipient::One(peer), _) | Action::SendBatch(Recipient::One(peer), ..)

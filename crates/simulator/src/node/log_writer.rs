@@ -10,12 +10,13 @@ use kiravale_ledger::{LogPruner, MemoryFileSystem, Recovery, StorageKey, VoteLog
 use kiravale_types::{Committee, Cut, Height};
 
 use super::disk::{Disk, LOG_DIRECTORY};
-use crate::invariants::LogIndex;
+use crate::invariants::{LogIndex, SyncedVotes};
 
 pub(super) struct LogWriter {
     log: VoteLog<MemoryFileSystem>,
     queue: VecDeque<LogOperation>,
     unsynced: Vec<Record>,
+    synced_votes: SyncedVotes,
     /// One per rotation whose older file still exists, with the ledger height that it waits for.
     pruners: VecDeque<(Height, LogPruner<MemoryFileSystem>)>,
     /// The synced records of each existing file, oldest first. Never empty.
@@ -50,8 +51,10 @@ impl LogWriter {
             Recovery::Lost(_) => None,
         };
         let files = vec![index_records(records.as_deref().unwrap_or_default())];
+        let synced_votes = disk.synced_votes.clone();
+        synced_votes.insert_records(records.as_deref().unwrap_or_default());
         let (queue, unsynced, pruners) = Default::default();
-        Ok((Self { log, queue, unsynced, pruners, files }, records))
+        Ok((Self { log, queue, unsynced, synced_votes, pruners, files }, records))
     }
 
     pub(super) fn push_operation(&mut self, operation: LogOperation) {
@@ -77,10 +80,13 @@ impl LogWriter {
                 LogOperation::Sync(ticket) => {
                     self.log.sync()?;
                     last_ticket = Some(ticket);
+                    self.synced_votes.insert_records(&self.unsynced);
                     index_synced(&mut self.files, &mut self.unsynced);
                 }
                 LogOperation::Rotate(records, height) => {
                     let pruner = self.log.rotate(records.iter().map(Record::encode))?;
+                    self.synced_votes.insert_records(&self.unsynced);
+                    self.synced_votes.insert_records(&records);
                     index_synced(&mut self.files, &mut self.unsynced);
                     self.pruners.push_back((height, pruner));
                     self.files.push(index_records(&records));

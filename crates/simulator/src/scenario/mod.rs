@@ -32,6 +32,8 @@ pub(crate) struct Scenario<'a> {
     cluster: &'a mut Cluster,
     rng: ChaCha8Rng,
     backups: Vec<(NodeId, Disk)>,
+    /// See [`crate::RunReport::overload_wait`].
+    pub(crate) overload_wait: Option<Duration>,
 }
 
 /// Returns the validator count of `seed`: 31 for one seed in 20, and 4, 5 or 7 for the others.
@@ -45,6 +47,11 @@ pub fn get_validator_count(seed: u64) -> usize {
         2..=6 => 7,
         _ => 4,
     }
+}
+
+/// Returns whether the requests of `seed` fill the quotas and the lane windows.
+pub fn is_seed_overloaded(seed: u64) -> bool {
+    draw_settings(get_validator_count(seed), seed).payload_bytes == OVERLOAD_PAYLOAD_BYTES
 }
 
 /// Draws the settings of `seed`.
@@ -88,11 +95,11 @@ impl<'a> Scenario<'a> {
     pub(crate) fn new(cluster: &'a mut Cluster) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(cluster.world.settings.seed);
         rng.set_stream(2);
-        Self { cluster, rng, backups: Vec::new() }
+        Self { cluster, rng, backups: Vec::new(), overload_wait: None }
     }
 
     /// Returns the time from healing a quorum to its next commit.
-    pub(crate) fn run(mut self) -> Result<Duration, Violation> {
+    pub(crate) fn run(&mut self) -> Result<Duration, Violation> {
         if self.cluster.world.settings.seed >= FIRST_SET_CHANGE_SEED {
             return self.run_with_set_changes();
         }
@@ -199,7 +206,8 @@ impl<'a> Scenario<'a> {
     fn require_backlog_to_commit(&mut self, quorum: &[NodeId]) -> Result<(), Violation> {
         self.cluster.set_request_rate(0.0);
         let request = self.cluster.create_request();
-        let deadline = self.cluster.get_now() + DRAIN_TIMEOUT;
+        let started_at = self.cluster.get_now();
+        let deadline = started_at + DRAIN_TIMEOUT;
         let is_committed = |cluster: &Cluster| {
             quorum.iter().any(|&node| cluster.find_position(node, &request.get_key()).is_some())
         };
@@ -215,6 +223,7 @@ impl<'a> Scenario<'a> {
                 )));
             }
         }
+        self.overload_wait = Some(self.cluster.get_now() - started_at);
         self.drain_clients()
     }
 

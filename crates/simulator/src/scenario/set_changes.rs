@@ -19,7 +19,7 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 impl Scenario<'_> {
     /// Sets shrink only as far as f stays the same, so the
     /// faults within the limit of the first set are within that of every set.
-    pub(super) fn run_with_set_changes(mut self) -> Result<Duration, Violation> {
+    pub(super) fn run_with_set_changes(&mut self) -> Result<Duration, Violation> {
         let request_rate = self.choose(&[0.5, 4.0, 15.0]);
         self.cluster.set_request_rate(request_rate);
         let fault_limit = self.cluster.get_newest_set().get_fault_limit();
