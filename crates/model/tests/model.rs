@@ -44,6 +44,11 @@ fn holds_across_a_second_handover() {
 }
 
 #[test]
+fn holds_across_a_second_handover_of_two_blocks() {
+    assert_no_violation(Bounds { epoch_count: 2, ..SECOND_ABORT }, &[2, 1]);
+}
+
+#[test]
 fn holds_for_a_second_abort_of_three_conflicting_chains() {
     assert_no_violation(Bounds { branch_count: 3, ..SECOND_ABORT }, &[2]);
 }
@@ -88,7 +93,6 @@ fn holds_over_four_epochs_with_three_branches_of_two_blocks() {
 }
 
 #[test]
-#[ignore = "takes 41 s in a release build"]
 fn holds_over_four_epochs_with_three_branches_and_three_views() {
     let bounds = Bounds { branch_count: 3, view_count: 3, follows_abort: true, ..BFT };
     assert_no_violation(bounds, &[0, 3]);
