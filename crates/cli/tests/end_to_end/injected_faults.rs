@@ -18,14 +18,22 @@ use crate::support::{TIMEOUT, poll_until};
 const DISK_FAILURE_LINE: &str = "stopped voting after a disk failure";
 const CATCH_UP_LINE: &str = "catch-up session ended";
 
+#[derive(PartialEq)]
+enum RepairOrder {
+    AfterEachReport,
+    Simultaneous,
+}
+
 #[tokio::test]
 async fn service_resumes_when_full_disks_have_space() -> Result<()> {
-    fail_one_disk_then_all(DiskFaults { is_full: true, ..DiskFaults::default() }).await
+    let disk = DiskFaults { is_full: true, ..DiskFaults::default() };
+    fail_one_disk_then_all(disk, RepairOrder::AfterEachReport).await
 }
 
 #[tokio::test]
 async fn service_resumes_when_failing_fsyncs_succeed() -> Result<()> {
-    fail_one_disk_then_all(DiskFaults { is_fsync_failing: true, ..DiskFaults::default() }).await
+    let disk = DiskFaults { is_fsync_failing: true, ..DiskFaults::default() };
+    fail_one_disk_then_all(disk, RepairOrder::AfterEachReport).await
 }
 
 #[tokio::test]
@@ -33,7 +41,20 @@ async fn a_disk_that_fills_without_a_quorum_stops_its_validator_at_the_next_vote
     let cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
     let disk = DiskFaults { is_full: true, ..DiskFaults::default() };
     let failing = FaultSettings { disk, ..FaultSettings::default() };
-    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS[..2]).await
+    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS[..2], RepairOrder::AfterEachReport)
+        .await
+}
+
+#[tokio::test]
+async fn service_resumes_when_all_full_disks_have_space_at_once() -> Result<()> {
+    let disk = DiskFaults { is_full: true, ..DiskFaults::default() };
+    fail_one_disk_then_all(disk, RepairOrder::Simultaneous).await
+}
+
+#[tokio::test]
+async fn service_resumes_when_all_failing_fsyncs_succeed_at_once() -> Result<()> {
+    let disk = DiskFaults { is_fsync_failing: true, ..DiskFaults::default() };
+    fail_one_disk_then_all(disk, RepairOrder::Simultaneous).await
 }
 
 #[tokio::test]
@@ -96,7 +117,7 @@ async fn each_request_at_overload_gets_a_certificate_or_a_retry_hint() -> Result
     cluster.stop_and_check().await.map(drop)
 }
 
-async fn fail_one_disk_then_all(disk: DiskFaults) -> Result<()> {
+async fn fail_one_disk_then_all(disk: DiskFaults, repair_order: RepairOrder) -> Result<()> {
     let mut cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
     let failing = FaultSettings { disk, ..FaultSettings::default() };
     cluster.set_faults(&[AFFECTED], &failing)?;
@@ -106,18 +127,19 @@ async fn fail_one_disk_then_all(disk: DiskFaults) -> Result<()> {
     cluster.require_votes_of_affected().await?;
     cluster.processes.wait_for_all_voting(TIMEOUT, |_, _| true).await?;
 
-    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS).await
+    fail_and_repair_all_disks(cluster, &failing, &VALIDATORS, repair_order).await
 }
 
 /// Fails the disks of `first_validators`, which are more than f, and the other disks once the
 /// quorum is lost.
 ///
 /// A validator that hears no quorum casts no vote, so it may not write to its failed disk until its
-/// peers return. Each disk is therefore repaired only after its validator has reported the failure.
+/// peers return. So only [`RepairOrder::AfterEachReport`] requires a report of each validator.
 async fn fail_and_repair_all_disks(
     mut cluster: LoadedCluster,
     failing: &FaultSettings,
     first_validators: &[ValidatorIndex],
+    repair_order: RepairOrder,
 ) -> Result<()> {
     let count_failures = |validator| cluster.count_log_lines(validator, DISK_FAILURE_LINE);
     let earlier_counts = VALIDATORS.map(count_failures);
@@ -134,12 +156,16 @@ async fn fail_and_repair_all_disks(
     let early_result = tokio::time::timeout(Duration::from_millis(2500), &mut submission).await;
     assert!(early_result.is_err(), "an outcome without a working disk: {early_result:?}");
 
-    let mut unrepaired = VALIDATORS.to_vec();
-    while !unrepaired.is_empty() {
-        let description = format!("one of {unrepaired:?} reports a disk failure");
-        poll_until(&description, || unrepaired.iter().any(has_failed)).await;
-        let failed: Vec<_> = unrepaired.extract_if(.., |it| has_failed(it)).collect();
-        cluster.set_faults(&failed, &FaultSettings::default())?;
+    if repair_order == RepairOrder::Simultaneous {
+        cluster.set_faults(&VALIDATORS, &FaultSettings::default())?;
+    } else {
+        let mut unrepaired = VALIDATORS.to_vec();
+        while !unrepaired.is_empty() {
+            let description = format!("one of {unrepaired:?} reports a disk failure");
+            poll_until(&description, || unrepaired.iter().any(has_failed)).await;
+            let failed: Vec<_> = unrepaired.extract_if(.., |it| has_failed(it)).collect();
+            cluster.set_faults(&failed, &FaultSettings::default())?;
+        }
     }
     cluster.certificates.push(tokio::time::timeout(TIMEOUT, submission).await??);
     for validator in VALIDATORS {

@@ -136,6 +136,26 @@ fn demand_counts_the_backlog_and_returns_to_zero() {
 }
 
 #[test]
+fn allowances_total_at_most_one_window_right_after_an_overload() {
+    let mut admission = Admission::new(OWN_MEMBER, 4);
+    let streams: Vec<_> =
+        (0..256).map(|handle| admission.open_stream(OWN_MEMBER, handle)).collect();
+    admission.set_input_delay(Duration::from_secs(1));
+    poll_at(&mut admission, 1 << 20, 0);
+    admission.set_input_delay(Duration::ZERO);
+    let mut limits_bytes = [0; 256];
+    for time_ms in (10..=2000).step_by(10) {
+        poll_at(&mut admission, 1 << 20, time_ms);
+        for (&stream, limit_bytes) in streams.iter().zip(&mut limits_bytes) {
+            *limit_bytes = admission.take_credit(stream).map_or(*limit_bytes, |it| it.limit_bytes);
+        }
+        let total_bytes: u64 = limits_bytes.iter().sum();
+        assert!(time_ms >= 1000 || total_bytes <= 1 << 20, "{total_bytes} bytes at {time_ms} ms");
+    }
+    assert_eq!(limits_bytes, [64 << 10; 256]);
+}
+
+#[test]
 fn allowances_are_revoked_while_the_driver_is_behind() {
     let mut admission = Admission::new(OWN_MEMBER, 4);
     let stream = admission.open_stream(OWN_MEMBER, 0);

@@ -180,6 +180,34 @@ fn stream_of_a_silent_validator_still_delivers_its_certificates() {
     assert_eq!(poll_at(&mut submitter, 1000), [Action::CloseStream(HOME)]);
 }
 
+/// After its second pause the client may probe. It reads the target's answer before that of `HOME`.
+#[test]
+fn pause_of_the_client_is_not_silence() {
+    let (mut submitter, _) = send_first_request();
+    submitter.handle_credit(HOME, CREDIT, Duration::ZERO);
+    let actions = [0, 750].map(|time_ms| poll_at(&mut submitter, time_ms)).concat();
+    assert!(matches!(actions[..], [Action::Send(HOME, ClientMessage::Demand(it))] if it.is_ping));
+    for action in poll_at(&mut submitter, 1150) {
+        match action {
+            Action::OpenStream(_) => {}
+            Action::Send(target, ClientMessage::Demand(it)) if it.is_ping => {
+                submitter.handle_credit(target, CREDIT, Duration::from_millis(1160));
+            }
+            _ => panic!("expected only a probe, got {action:?}"),
+        }
+    }
+    assert_eq!(poll_at(&mut submitter, 1160), []);
+    submitter.handle_credit(HOME, CREDIT, Duration::from_millis(1170));
+    assert_eq!(poll_at(&mut submitter, 1170), []);
+    assert!(!submitter.is_probing());
+    submitter.push_request(Request { index: 1, byte_count: 700 });
+    let actions = poll_at(&mut submitter, 1180);
+    assert!(
+        matches!(actions[..], [Action::Send(HOME, ClientMessage::Request { .. })]),
+        "{actions:?}"
+    );
+}
+
 #[test]
 fn client_stays_if_another_validator_is_about_as_slow_to_answer() {
     let (mut submitter, target, _) = start_probe();

@@ -53,10 +53,30 @@ async fn control_frame_leaves_at_once_and_finds_a_short_queue_on_a_full_uplink()
     for class in [UrgentBatch, Reply, Batch, CatchUp, Read].repeat(30) {
         tokio::spawn(saturate_uplink(uplink.clone(), class));
     }
+    // 3 ms of lead, and one turn of 3 ms with its packet headers.
+    require_short_queue(&uplink, Duration::from_micros(6250)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn control_frame_finds_a_queue_below_5_ms_behind_turns_of_1_ms() {
+    let uplink = start_uplink();
+    let byte_count = add_tcp_headers(uplink.0.bytes_per_s as usize / 1000);
+    for class in [UrgentBatch, Reply, Batch, CatchUp, Read].repeat(30) {
+        let uplink = uplink.clone();
+        tokio::spawn(async move {
+            loop {
+                uplink.wait_for_turn(TurnRequest::new(class, byte_count)).await;
+            }
+        });
+    }
+    require_short_queue(&uplink, Duration::from_millis(5)).await;
+}
+
+async fn require_short_queue(uplink: &Uplink, max_delay: Duration) {
     for _ in 0..100 {
         sleep(Duration::from_millis(7)).await;
         let queueing_delay = uplink.0.state.lock().drained_at - Instant::now();
-        assert!(queueing_delay < Duration::from_millis(7), "{queueing_delay:?}");
+        assert!(queueing_delay < max_delay, "{queueing_delay:?}");
         assert!(uplink.wait_for_turn(TurnRequest::new(Control, 300)).now_or_never().is_some());
     }
 }
