@@ -4,6 +4,7 @@ import asyncio
 import json
 import re
 import subprocess
+import time
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
@@ -14,7 +15,7 @@ from uuid import UUID, uuid4
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet
-from kiravale import AsyncClient, CommitCertificate, EntryKind
+from kiravale import AsyncClient, CommitCertificate, EntryKind, Record
 from kiravale.request import Envelope, Request, read_clock_ms
 
 PAYLOADS = ["single", "a\nb", "a\nb", "c\nd"]
@@ -175,7 +176,13 @@ def test_equal_rows_keep_their_order_when_resumed_with_other_line_ends(
 
 def submit_file(devnet: Devnet, path: Path, *options: str) -> subprocess.CompletedProcess[str]:
     command = [str(EXECUTABLE), "submit", f"--file={path}", f"--timeout-s={TIMEOUT_S}", *options]
-    return subprocess.run(command, env=devnet.build_environment(), capture_output=True, text=True)
+    return subprocess.run(
+        command,
+        env=devnet.build_environment(),
+        capture_output=True,
+        text=True,
+        timeout=2 * TIMEOUT_S,
+    )
 
 
 def read_texts(devnet: Devnet, trade_id: str) -> list[str]:
@@ -240,6 +247,57 @@ def test_a_later_file_repeats_a_row_with_other_line_ends(
     assert read_texts(devnet, trade_id)[is_released:] == ["a\nb", "a\nb", "february"]
 
 
+def test_an_unchanged_released_file_resumes_beside_a_row_with_other_line_ends(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["february", "a\nb", "c\nd\n"]
+    for payloads in [["a\r\nb"], texts]:
+        asyncio.run(record_first_rows(devnet, trade_id, payloads, 1, True))
+    write_json_rows(path, trade_id, texts)
+    submit_file(devnet, path, "--matching-rows=new").check_returncode()
+    later_texts = ["a\nb", "march\n\n"]
+    write_json_rows(path, trade_id, later_texts)
+    submit_file(devnet, path, "--matching-rows=new").check_returncode()
+    assert read_texts(devnet, trade_id) == ["a\nb", *texts, *later_texts]
+
+
+def test_a_later_file_repeats_all_of_its_multi_line_rows_with_other_line_ends(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    trade_id, path = uuid4().hex, tmp_path / "rows.jsonl"
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\nb"], 1, True))
+    write_json_rows(path, trade_id, ["a\nb", "february"])
+    submit_file(devnet, path, "--matching-rows=new").check_returncode()
+    assert read_texts(devnet, trade_id) == ["a\nb", "a\nb", "february"]
+
+
+@pytest.mark.parametrize("options", [[], ["--matching-rows=new"]])
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"], ids=ascii)
+def test_all_copies_of_a_partly_recorded_mixed_file_use_the_same_ids(
+    devnet: Devnet, tmp_path: Path, line_end: str, options: list[str]
+) -> None:
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\n", "b\n", "c\n"]
+    asyncio.run(record_first_rows(devnet, trade_id, ["a\r\n", *texts[1:]], 2, True, texts))
+    write_json_rows(path, trade_id, [it.replace("\n", line_end) for it in texts])
+    submit_file(devnet, path, *options).check_returncode()
+    assert read_texts(devnet, trade_id) == texts
+    with devnet.open_client() as client:
+        client.get_latest_head()
+        assert client.get_outcome(derive_released_id(trade_id, texts, 2))
+
+
+def test_a_conflict_of_the_opening_row_fails_only_that_row(devnet: Devnet, tmp_path: Path) -> None:
+    trade_id, path, texts = uuid4().hex, tmp_path / "rows.jsonl", ["a\nb", "c\nd"]
+    request_id = derive_released_id(trade_id, texts, 0)
+    with devnet.open_client() as client:
+        client.submit(Record(EntryKind.PAYMENT_RELEASE, trade_id, b"other", request_id), TIMEOUT_S)
+    write_json_rows(path, trade_id, texts)
+    result = submit_file(devnet, path)
+    assert result.returncode == 1
+    assert re.findall(r"line (\d+):", result.stderr) == ["1"]
+    assert read_texts(devnet, trade_id) == ["other", texts[1]]
+
+
 @pytest.mark.parametrize("meaning", [None, "new", "existing"])
 @pytest.mark.parametrize("first_text", ["a\nb", "single"], ids=ascii)
 def test_concurrent_copies_with_other_line_ends_record_each_row_once(
@@ -270,6 +328,27 @@ def test_a_row_that_two_copies_have_recorded_is_reported(devnet: Devnet, tmp_pat
     assert "line 1: the row was recorded a second time" in result.stderr
     submit_file(devnet, path, "--matching-rows=existing").check_returncode()
     assert read_texts(devnet, trade_id) == ["a\nb", "a\nb", "c"]
+
+
+def has_content(path: Path) -> bool:
+    try:
+        return path.stat().st_size > 0
+    except FileNotFoundError:
+        return False
+
+
+def test_a_failure_of_the_final_lookup_keeps_the_results(devnet: Devnet, tmp_path: Path) -> None:
+    path, results_path, row_count = tmp_path / "rows.jsonl", tmp_path / "results", 3000
+    write_json_rows(path, uuid4().hex, ["a\nb"] * row_count)
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(submit_file, devnet, path, f"--results-output={results_path}")
+        while not (run.done() or any(map(has_content, set(tmp_path.iterdir()) - {path}))):
+            time.sleep(0.001)
+        # Once results are written, only the final look-up reads the first row again.
+        with path.open("r+") as file:
+            file.write("invalid")
+    run.result().check_returncode()
+    assert len(results_path.read_text().splitlines()) == row_count
 
 
 def test_a_base64_copy_recognizes_the_opening_row(devnet: Devnet, tmp_path: Path) -> None:

@@ -6,6 +6,7 @@ mod opening;
 mod released_copies;
 
 use std::fmt;
+use std::io::{self, Write};
 use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -155,7 +156,17 @@ impl<'a> Matches<'a> {
             return Ok(());
         }
         let mut errors = RowErrors::default();
-        let duplicates = self.repeat_lookup(connection, input).await?.duplicates;
+        let duplicates = match self.repeat_lookup(connection, input).await {
+            Ok(matches) => matches.duplicates,
+            // Every row has its outcome, which a failed look-up does not change.
+            Err(error) => {
+                let _ = writeln!(
+                    io::stderr(),
+                    "warning: the final check for duplicate records failed: {error:#}"
+                );
+                self.duplicates.clone()
+            }
+        };
         let start =
             if self.meaning == Some(MatchMeaning::Existing) { self.end } else { Position(0) };
         for (index, position) in duplicates.into_iter().filter(|it| it.1 >= start) {

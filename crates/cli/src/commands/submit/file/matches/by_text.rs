@@ -5,8 +5,8 @@ use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use anyhow::Result;
-use kiravale_client::RecordedRow;
 use kiravale_client::record_file::{FileId, OwnRows, get_tag};
+use kiravale_client::{RecordedRow, RequestOrigin};
 use kiravale_types::RequestId;
 
 use super::super::input::Input;
@@ -55,16 +55,6 @@ impl Matches<'_> {
             }
         }
 
-        // The file keeps the ids under which it was begun, because further rows may be in flight.
-        // Release 0.1.0 wrote no tag, so only the recorded ids show its form.
-        let rank_form = |&form: &usize| {
-            let tagged =
-                origins.values().filter(|it| forms.file_ids[form].has_tagged(it.expires_at));
-            let rows = forms.derived_rows.iter().filter(|_| !self.records_foreign_rows());
-            (tagged.count(), rows.filter(|it| origins.contains_key(&it.request_ids[form])).count())
-        };
-        let form = (0..FORM_COUNT).max_by_key(rank_form).unwrap_or(UNCHANGED_FORM);
-        self.file_id = forms.get_submission_id(form);
         let mut groups = Vec::from_iter(groups.into_values());
         groups.sort_unstable_by_key(|group| group.rows[0].index);
         let mut file_ids = reconstruct_file_ids(&forms, &groups, origins.values());
@@ -77,11 +67,14 @@ impl Matches<'_> {
         origins.iter().for_each(|(&id, &origin)| _ = self.own_rows.add_row(id, origin));
         self.add_origins(&indexes, &explicit_origins);
 
+        let has_own_record = origins.keys().any(|&id| self.own_rows.is_proven(id));
+        let form = self.choose_form(&forms, &origins, has_own_record);
+        self.file_id = forms.get_submission_id(form);
         let mut foreign_ids = HashSet::new();
-        if self.records_foreign_rows() {
-            self.check_converted_copies(&groups, other_tags.into_inner())?;
-        } else {
+        if !self.records_foreign_rows() {
             foreign_ids = self.find_foreign_ids(lookup, &groups, &forms.explicit_ids).await?;
+        } else if !has_own_record {
+            self.check_converted_copies(&groups, other_tags.into_inner())?;
         }
         for group in &groups {
             self.assign_records(group, form, &foreign_ids, &forms.explicit_ids);
@@ -91,14 +84,40 @@ impl Matches<'_> {
             self.duplicates
                 .extend(own_records.skip(group.rows.len()).map(|it| (index, it.position)));
         }
-        let mut own_origins = origins.iter().filter(|it| self.own_rows.is_proven(*it.0)).peekable();
-        if own_origins.peek().is_none() {
-            self.opening_row = self.choose_opening_row(input, &forms)?;
+        if !has_own_record {
+            self.opening_row = self.choose_opening_row(input, &forms, &HashSet::new())?;
         }
+        let mut own_origins = origins.iter().filter(|it| self.own_rows.is_proven(*it.0));
         let uniform_ids = &forms.file_ids[..UNCHANGED_FORM];
         self.may_have_unknown_ids = self.opening_row.is_some()
             || own_origins.any(|it| !uniform_ids.iter().any(|id| id.has_tagged(it.1.expires_at)));
         Ok(())
+    }
+
+    /// Returns the form in which the file was begun, because further rows may be in flight.
+    fn choose_form(
+        &self,
+        forms: &FileForms,
+        origins: &HashMap<RequestId, RequestOrigin>,
+        has_own_record: bool,
+    ) -> usize {
+        let tag_counts = forms
+            .file_ids
+            .map(|id| origins.values().filter(|it| id.has_tagged(it.expires_at)).count());
+        let list_ids = |form: usize| forms.derived_rows.iter().map(move |it| it.request_ids[form]);
+        let form = if has_own_record && tag_counts == [0; FORM_COUNT] {
+            // A copy that mixed line ends began it. All other copies must choose the same form.
+            let count_own_ids =
+                |&form: &usize| list_ids(form).filter(|&id| self.own_rows.is_proven(id)).count();
+            (0..UNCHANGED_FORM).rev().max_by_key(count_own_ids)
+        } else {
+            // Release 0.1.0 wrote no tag, so only the recorded ids show its form.
+            let is_match =
+                |id: &RequestId| !self.records_foreign_rows() && origins.contains_key(id);
+            (0..FORM_COUNT)
+                .max_by_key(|&it| (tag_counts[it], list_ids(it).filter(is_match).count()))
+        };
+        form.unwrap_or(UNCHANGED_FORM)
     }
 
     fn records_foreign_rows(&self) -> bool {

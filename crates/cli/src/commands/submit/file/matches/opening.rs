@@ -1,6 +1,7 @@
 //! Makes all converted copies of a file agree on one form before any has rows in flight. Each submits
 //! the same *opening row* alone, and the ledger records only one of them (`docs/bulk.md`).
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -28,17 +29,22 @@ pub struct OpeningRow {
 
 impl Matches<'_> {
     /// Returns the first unrecorded row of the lowest trade id, which sorting by trade does not change.
+    /// It skips the rows with `attempted_ids`.
     pub(super) fn choose_opening_row(
         &self,
         input: &Input,
         forms: &FileForms,
+        attempted_ids: &HashSet<RequestId>,
     ) -> Result<Option<OpeningRow>> {
         let mut first: Option<(usize, Row)> = None;
         for (index, row) in read_rows(input)?.take(self.file.rows.len()).enumerate() {
             let row = row.context(FILE_CHANGE_MESSAGE)?;
             let is_lower =
                 first.as_ref().is_none_or(|it| row.record.trade_id < it.1.record.trade_id);
-            if is_lower && !self.is_recorded(index) {
+            if is_lower
+                && !self.is_recorded(index)
+                && !attempted_ids.contains(&self.get_request_id(index))
+            {
                 ensure!(
                     self.file.hash_row(&row) == self.file.rows[index].row_hash,
                     FILE_CHANGE_MESSAGE
@@ -57,8 +63,15 @@ impl Matches<'_> {
         client: &Client,
         input: &Input,
     ) -> Result<()> {
+        let mut attempted_ids = HashSet::new();
         while let Some(OpeningRow { index, mut row, excluded_ids }) = self.opening_row.take() {
             row.record.request_id = self.get_request_id(index);
+            if !attempted_ids.insert(row.record.request_id) {
+                // Its id is recorded with other text. The main pass reports that conflict.
+                let forms = FileForms::read_file(input, self.file, false)?;
+                self.opening_row = self.choose_opening_row(input, &forms, &attempted_ids)?;
+                continue;
+            }
             self.own_rows.add_labels(vec![RequestId::new_exclusion(&excluded_ids)]);
             let submission = client.submit_exclusive_row(row.record, self.file_id, &excluded_ids);
             let outcome = tokio::select! {

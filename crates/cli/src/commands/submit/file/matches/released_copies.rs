@@ -9,7 +9,7 @@ use kiravale_client::record_file::{FileId, RowError, get_tag, is_text_label};
 
 use super::super::input::RowErrors;
 use super::by_text::TextGroup;
-use super::forms::{FileForms, UNCHANGED_FORM};
+use super::forms::{DerivedRow, FileForms, UNCHANGED_FORM};
 use super::{Matches, UNKNOWN_FILE_ADVICE};
 
 /// Returns the id of each such copy whose unrecorded rows had one kind of line end. Its records show
@@ -52,6 +52,18 @@ fn may_be_released(origin: RequestOrigin) -> bool {
     origin.after.is_none_or(|after| !after.is_link() && !is_text_label(after))
 }
 
+/// Returns whether the records with `tag` leave the id of a multi-line row undetermined. Otherwise
+/// [`reconstruct_file_ids`] has tried the only file id that a copy with those records can have.
+fn has_unknown_line_ends(groups: &[TextGroup], tag: u64) -> bool {
+    let is_convertible = |row: &&DerivedRow| row.request_ids[0] != row.request_ids[1];
+    groups.iter().filter(|group| group.rows.iter().any(is_convertible)).any(|group| {
+        let records = group.records.iter().filter(|it| get_tag(it.origin.expires_at) == tag);
+        // A scoped id hides the derived id of a repeated payload that mixes line ends.
+        let known = records.filter(|it| group.rows.len() == 1 || group.find_uniform_forms(it) != 0);
+        known.count() < group.rows.len()
+    })
+}
+
 impl Matches<'_> {
     /// Fails if a row is recorded with other line ends from a file that may be such a copy.
     /// `other_tags` are those of the files that have a row which this one lacks.
@@ -60,18 +72,28 @@ impl Matches<'_> {
         groups: &[TextGroup],
         other_tags: HashSet<u64>,
     ) -> Result<()> {
-        let mut errors = RowErrors::default();
+        let (mut errors, mut results_by_tag) = (RowErrors::default(), HashMap::new());
         for group in groups {
             let Some(row) = group.rows.iter().find(|it| it.is_text) else { continue };
             let exact_ids: HashSet<_> = group.rows.iter().map(|it| it.content.exact_id).collect();
+            // A file counts as finished once a later one has recorded the row with these bytes.
+            let last_exact =
+                group.records.iter().rfind(|it| exact_ids.contains(&it.content.exact_id));
             if group.records.iter().any(|record| {
+                let tag = get_tag(record.origin.expires_at);
                 self.is_foreign(record)
                     && may_be_released(record.origin)
-                    && !other_tags.contains(&get_tag(record.origin.expires_at))
+                    && !other_tags.contains(&tag)
                     && !exact_ids.contains(&record.content.exact_id)
+                    && last_exact.is_none_or(|it| {
+                        it.position < record.position || get_tag(it.origin.expires_at) == tag
+                    })
+                    && *results_by_tag
+                        .entry(tag)
+                        .or_insert_with(|| has_unknown_line_ends(groups, tag))
             }) {
-                let message = "a release before 0.3.0 has recorded the row with other line ends, \
-                               from a file that cannot be identified";
+                let message = "the row is already recorded with other line ends, from a file that \
+                               cannot be identified";
                 let line_number = self.file.rows[row.index].line_number;
                 errors.push_error(&RowError { line_number, message: message.into() });
             }
