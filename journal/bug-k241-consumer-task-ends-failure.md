@@ -21,8 +21,8 @@ error that `gather`, `shield` or `wait_for` passes on counts for their caller, a
 `test_a_producer_continues_only_after_all_of_its_failed_records_are_repeated`. `test_a_caller_may_omit_a_record_whose_failure_it_has_received` made the same calls
 as the first and required the opposite result. That case now calls `skip_failed_records`, and five other ways to read an error must work without it.
 
-**Cost.** A program that omits a failed record, and never reads an error in the submitting task, must call `skip_failed_records`. An ordered client keeps its last 65,536 recorded ids.
+**Cost.** A program that omits a failed record, and never reads an error in the submitting task, must call `skip_failed_records`, which the error message names. An ordered client keeps its last 65,536 recorded ids.
 In Rust, a cancelled call that fails stays listed until its id is submitted again.
 
 **Limit.** A task that both submits and reads, as in `spawn(client.submit(..))`, has received its error. The SDK cannot tell whether the code that spawns the next such task
-knows of it, and admits that call. `docs/api.md` says so.
+knows of it, and admits that call. K305 has the proof and the expected failure.

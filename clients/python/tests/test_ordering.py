@@ -588,6 +588,82 @@ def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
     assert [str(it.entry.request.envelope.request_id) for it in timeline.entries] == request_ids
 
 
+async def start_in_new_task(
+    client: AsyncClient, record: Record
+) -> asyncio.Future[CommitCertificate]:
+    """Runs the call as `asyncio.wait_for` does in Python 3.11."""
+    return await asyncio.create_task(client.start_submission(record))
+
+
+@pytest.mark.parametrize(("has_call_task", "retry_count"), [(False, 1), (False, 2), (True, 0)])
+def test_the_producer_is_refused_until_a_retry_of_the_consumer_succeeds(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, has_call_task: bool, retry_count: int
+) -> None:
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+    start_submission = start_in_new_task if has_call_task else AsyncClient.start_submission
+
+    async def submit_records() -> None:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            handlers = intercept_requests(monkeypatch)
+            consumer = start_consumer(await start_submission(client, first))
+            for _ in range(retry_count + 1):
+                (await handlers.get())(SignerError("injected"))
+                with pytest.raises(SignerError):
+                    await consumer
+                consumer = asyncio.create_task(client.submit(first))
+            consumer.cancel()
+            monkeypatch.undo()
+            with pytest.raises(PredecessorFailedError, match="skip_failed_records"):
+                await start_consumer(await start_submission(client, second))
+            await asyncio.create_task(client.submit(first))
+            await (await start_submission(client, second))
+
+    asyncio.run(submit_records())
+
+
+@pytest.mark.parametrize("fault", ["invalid_signature", "signer_error"])
+def test_a_caller_may_omit_a_failed_record_that_it_started_in_a_new_task(
+    devnet: Devnet, fault: str
+) -> None:
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+
+    async def submit_records() -> None:
+        client = open_faulty_client(
+            devnet, {str(first.request_id): fault}, ClientConfig(is_ordered=True)
+        )
+        async with client, asyncio.timeout(TIMEOUT_S):
+            with pytest.raises(SignerError):
+                await (await start_in_new_task(client, first))
+            certificate = await (await start_in_new_task(client, second))
+            assert certificate.entry.request.envelope.request_id == second.request_id
+
+    asyncio.run(submit_records())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the calls are those of a program that has read the error and omits the record",
+)
+def test_a_spawned_call_does_not_pass_a_failed_one_whose_task_is_unread(devnet: Devnet) -> None:
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+
+    async def submit_records() -> list[CommitCertificate]:
+        faults = {str(first.request_id): "signer_error"}
+        client = open_faulty_client(devnet, faults, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            tasks = []
+            for record in [first, second]:
+                tasks.append(asyncio.create_task(client.submit(record)))
+                await asyncio.wait(tasks)
+            await asyncio.gather(*tasks, return_exceptions=True)
+            return await client.submit_many([first, second])
+
+    positions = [it.entry.position for it in asyncio.run(submit_records())]
+    assert positions == sorted(positions)
+
+
 @pytest.mark.parametrize("reachable_count", [1, 2])
 def test_a_recorded_id_needs_no_quorum_of_reachable_validators(
     devnet: Devnet, monkeypatch: pytest.MonkeyPatch, reachable_count: int

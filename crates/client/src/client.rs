@@ -131,7 +131,15 @@ impl Client {
     /// Signs and submits `record`, and retries until it is certified or can never commit. Without
     /// a quorum of validators neither can be proven, so callers should set their own timeout.
     pub async fn submit(&self, record: Record) -> Result<CommitCertificate, Error> {
-        self.queue_record(record).await.unwrap_or_else(Submission::from).await
+        let is_ordered = self.get_identity().config.is_ordered;
+        let call = is_ordered.then(|| self.0.chains.active_calls.begin_call());
+        let submission = self.queue_record(record).await.unwrap_or_else(Submission::from);
+        let submission = Submission { call, ..submission };
+        match submission.retried_record {
+            // Retries of refused calls must leave the task's budget to the earlier calls.
+            Some(_) => unconstrained(submission).await,
+            None => submission.await,
+        }
     }
 
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
@@ -253,7 +261,7 @@ impl Client {
                     Err(outcome)
                 }
                 Ok(outcome) => {
-                    consume_budget().await;
+                    yield_now().await;
                     Ok(Submission { retried_record: Some(record), ..outcome.into() })
                 }
                 Err(_) => Ok(Submission { retried_record: Some(record), ..submission }),
@@ -291,7 +299,7 @@ impl Client {
             Some(false) => {
                 // The calls that were started together with this one begin now, and fail with it.
                 yield_now().await;
-                Err(submission.await.into())
+                Err(submission.receive_failure().await)
             }
             None => {
                 drop(entry);

@@ -44,7 +44,10 @@ pub enum Error {
     ClockBehind(Duration),
     /// In ordered mode, an earlier record failed. This one can commit only if that record's id is
     /// recorded after all, so submit it again under the same id.
-    #[error("an earlier request in the ordered sequence was not recorded")]
+    #[error(
+        "an earlier request in the ordered sequence was not recorded; submit the failed records \
+         again in order, or call `skip_failed_records` to omit them"
+    )]
     PredecessorFailed,
     /// The request was not sent.
     #[error("max_pending_requests ({0}) submissions are already pending")]

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use kiravale_types::CommitCertificate;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::ordering::ErrorReceipt;
+use crate::ordering::{CallGuard, ErrorReceipt};
 use crate::submission::Job;
 use crate::{Error, Record};
 
@@ -22,6 +22,8 @@ pub struct Submission {
     pub(crate) retried_record: Option<Record>,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
+    /// It is present in an ordered call of `submit`.
+    pub(crate) call: Option<CallGuard>,
 }
 
 #[derive(Clone)]
@@ -36,7 +38,14 @@ pub(crate) struct Outcome {
 impl Submission {
     pub(crate) fn open_channel() -> (oneshot::Sender<Outcome>, Self) {
         let (sender, outcome) = oneshot::channel();
-        (sender, Self { outcome, retried_record: None, _jobs: None })
+        (sender, Self { outcome, retried_record: None, _jobs: None, call: None })
+    }
+
+    /// Marks the failure as observed, and leaves its `receipt` to the call that returns the error.
+    pub(crate) async fn receive_failure(self) -> Outcome {
+        let outcome = self.outcome.await.unwrap_or_else(|_| Err(Error::Closed).into());
+        outcome.is_observed.inspect(|it| it.store(true, Ordering::Relaxed));
+        Outcome { is_observed: None, ..outcome }
     }
 }
 
@@ -66,7 +75,10 @@ impl Future for Submission {
     type Output = Result<CommitCertificate, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let outcome = ready!(self.outcome.poll_unpin(context));
+        let mut outcome = ready!(self.outcome.poll_unpin(context));
+        if let (Ok(outcome), Some(call)) = (&mut outcome, &mut self.call) {
+            call.defer_receipt(&mut outcome.receipt);
+        }
         let result = outcome.map_or(Err(Error::Closed), Outcome::observe_result);
         Poll::Ready(match (&self.retried_record, result) {
             (Some(record), Ok(certificate)) => compare_content(record, certificate),

@@ -13,7 +13,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from heapq import heappop, heappush
 from uuid import UUID
-from weakref import WeakKeyDictionary, WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakSet, WeakValueDictionary
 
 #: A batch of up to this many records can be repeated as a whole.
 _MAX_RECORDED_ID_COUNT = 1 << 16
@@ -32,9 +32,11 @@ class _FailedRecord:
     #: Its index in the order of records.
     rank: int
     is_retried: bool = False
+    #: The tasks that list it. One that has received an error is no longer referenced.
+    owners: WeakSet["_TaskFailures"] = field(default_factory=WeakSet, compare=False)
 
 
-@dataclass
+@dataclass(eq=False)
 class _TaskFailures:
     #: A heap.
     records: list[_FailedRecord] = field(default_factory=list)
@@ -48,6 +50,8 @@ class FailedCalls:
         self.generation = 0
         self._tasks = WeakKeyDictionary[object, _TaskFailures]()
         self._records = WeakValueDictionary[UUID, _FailedRecord]()
+        #: For each pending retry, the tasks that listed its id. They list it again if it fails.
+        self._retries: dict[UUID, WeakSet[_TaskFailures]] = {}
         self._ranks = itertools.count(1)
         #: The most recently recorded ids, whose repetition passes no record.
         self._recorded_ids = OrderedDict[UUID, None]()
@@ -63,9 +67,12 @@ class FailedCalls:
             self._insert_call(task, request_id, next(self._ranks))
 
     def _insert_call(self, task: object, request_id: UUID, rank: int) -> None:
-        failures = self._tasks.setdefault(task, _TaskFailures())
-        heappush(failures.records, self._records.setdefault(request_id, _FailedRecord(rank)))
-        failures.generation = self.generation
+        record = self._records.setdefault(request_id, _FailedRecord(rank))
+        earlier_owners = self._retries.pop(request_id, ())
+        for failures in {self._tasks.setdefault(task, _TaskFailures()), *earlier_owners}:
+            heappush(failures.records, record)
+            record.owners.add(failures)
+            failures.generation = self.generation
 
     def admit_call(self, task: object, request_id: UUID) -> bool:
         """Returns `False` if `request_id` would pass a failed record of `task`."""
@@ -78,9 +85,11 @@ class FailedCalls:
                 return False
         if record:
             self._records.pop(request_id).is_retried = True
+            self._retries[request_id] = record.owners
         return True
 
     def add_recorded_id(self, request_id: UUID) -> None:
+        self._retries.pop(request_id, None)
         self._recorded_ids[request_id] = None
         if len(self._recorded_ids) > _MAX_RECORDED_ID_COUNT:
             self._recorded_ids.popitem(last=False)

@@ -75,11 +75,17 @@ class Failure:
         if not submission.cancelled():
             self.held_count += 1
             submission.on_abandoned = self._release_submission
-        submission.on_observed = functools.partial(self._add_reader, self.failed_calls.generation)
+        generation = self.failed_calls.generation
+        # The running task passes an error of `start_submission` on to the calling task.
+        readers = {submission.running_task: submission.task}
+        submission.on_observed = lambda task: self._add_reader(generation, readers.get(task, task))
         submission.set_outcome(error)
 
     def refuse_submission(self, submission: Submission) -> Submission:
-        error = PredecessorFailedError(f"request {self.request_id} was not recorded")
+        error = PredecessorFailedError(
+            f"request {self.request_id} was not recorded; submit the failed records again in "
+            "order, or call `skip_failed_records` to omit them"
+        )
         self.fail_submission(submission, error)
         return submission
 

@@ -16,14 +16,16 @@ from kiravale.request import Record
 class Submission(asyncio.Future[CommitCertificate]):
     """The outcome of one call. Cancelling it does not withdraw the request."""
 
-    def __init__(self, record: Record) -> None:
+    def __init__(self, record: Record, calling_task: object = None) -> None:
         super().__init__()
         self.record = record
         # The caller may reuse a mutable buffer. Any other type fails when the record is signed,
         # which in ordered mode also fails the later records.
         with contextlib.suppress(TypeError, ValueError):
             self.record = dataclasses.replace(record, payload=bytes(memoryview(record.payload)))
-        self.task = get_current_task(self.get_loop())
+        #: It differs from `task` if `asyncio.wait_for` or the like runs the call in a new task.
+        self.running_task = get_current_task(self.get_loop())
+        self.task = calling_task or self.running_task
         #: It is called with each task that reads the outcome.
         self.on_observed: Callable[[object], None] = lambda _: None
         #: The task for which a callback reads the outcome, as that of `asyncio.gather` does.

@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import AsyncGenerator, Callable, Collection, Iterable
+from collections.abc import AsyncGenerator, Callable, Collection, Coroutine, Iterable
 from dataclasses import dataclass
 from hashlib import sha256
-from typing import Self
+from typing import Any, Self
 from uuid import UUID
 
 from kiravale._bulk_lookup import get_latest_head
 from kiravale._evidence_reporter import EvidenceReporter
+from kiravale._failed_calls import get_current_task
 from kiravale._ordering import Chain
 from kiravale._outcome import Submission
 from kiravale._reader import Reader
@@ -129,9 +130,20 @@ class AsyncClient:
         """
         return await (await self.start_submission(record))
 
-    async def start_submission(self, record: Record) -> "asyncio.Future[CommitCertificate]":
+    def start_submission(
+        self, record: Record
+    ) -> "Coroutine[Any, Any, asyncio.Future[CommitCertificate]]":
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        submission = Submission(record)
+        # `asyncio.wait_for` may run the coroutine in another task, so the caller's is read here.
+        calling_task = None
+        with contextlib.suppress(RuntimeError):  # This thread has no running event loop.
+            calling_task = get_current_task(asyncio.get_running_loop())
+        return self._queue_record(record, calling_task)
+
+    async def _queue_record(
+        self, record: Record, calling_task: object
+    ) -> "asyncio.Future[CommitCertificate]":
+        submission = Submission(record, calling_task)
         if self._config.is_ordered:
             self._session.check_open()
             await self._chain.add_submission(submission)

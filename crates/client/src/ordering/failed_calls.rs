@@ -21,6 +21,8 @@ pub(super) enum TaskId {
 pub(super) struct FailedCalls {
     /// The rank of each failed id in the order of records, and the tasks that list it.
     ranks: HashMap<RequestId, (i64, HashSet<TaskId>)>,
+    /// For each pending retry, the tasks that listed its id. They list it again if the retry fails.
+    retries: HashMap<RequestId, HashSet<TaskId>>,
     tasks: HashMap<TaskId, TaskFailures>,
     rank_count: i64,
     /// Counts the failures of the chain.
@@ -32,8 +34,10 @@ pub(super) struct FailedCalls {
 
 #[derive(Default)]
 struct TaskFailures {
-    /// By rank. It is never empty.
+    /// By rank.
     request_ids: BTreeMap<i64, RequestId>,
+    /// The failed ids with a pending retry. It is not empty if `request_ids` is.
+    retried_ids: HashSet<RequestId>,
     /// That of the task's last failed call.
     generation: u64,
 }
@@ -42,7 +46,7 @@ struct TaskFailures {
 #[derive(Clone)]
 pub(crate) struct ErrorReceipt {
     failed_calls: Arc<Mutex<FailedCalls>>,
-    generation: u64,
+    pub(super) generation: u64,
 }
 
 impl TaskId {
@@ -57,8 +61,24 @@ impl FailedCalls {
         self.generation += 1;
         for (task, request_id) in calls.rev() {
             self.rank_count += 1;
-            self.insert_call(task, request_id, -self.rank_count);
+            for task in self.end_retry(request_id).into_iter().chain([task]) {
+                self.insert_call(task, request_id, -self.rank_count);
+            }
         }
+    }
+
+    /// Returns the tasks that listed `request_id` before its retry, and have received no error since.
+    fn end_retry(&mut self, request_id: RequestId) -> HashSet<TaskId> {
+        let mut owners = self.retries.remove(&request_id).unwrap_or_default();
+        owners.retain(|task| {
+            let Some(failures) = self.tasks.get_mut(task) else { return false };
+            let is_listed = failures.retried_ids.remove(&request_id);
+            if failures.request_ids.is_empty() && failures.retried_ids.is_empty() {
+                self.tasks.remove(task);
+            }
+            is_listed
+        });
+        owners
     }
 
     pub fn add_refusal(&mut self, task: TaskId, request_id: RequestId) {
@@ -84,17 +104,19 @@ impl FailedCalls {
         {
             return false;
         }
-        for task in self.ranks.remove(&request_id).into_iter().flat_map(|(_, tasks)| tasks) {
-            let failures = self.tasks.get_mut(&task).expect("`ranks` names only listed tasks");
-            failures.request_ids.remove(&rank);
-            if failures.request_ids.is_empty() {
-                self.tasks.remove(&task);
+        if let Some((_, owners)) = self.ranks.remove(&request_id) {
+            for task in &owners {
+                let failures = self.tasks.get_mut(task).expect("`ranks` names only listed tasks");
+                failures.request_ids.remove(&rank);
+                failures.retried_ids.insert(request_id);
             }
+            self.retries.insert(request_id, owners);
         }
         true
     }
 
     pub fn add_recorded_id(&mut self, request_id: RequestId) {
+        self.end_retry(request_id);
         if self.recorded_ids.insert(request_id) {
             self.recorded_order.push_back(request_id);
         }
@@ -107,6 +129,7 @@ impl FailedCalls {
 
     pub fn clear_calls(&mut self) {
         self.ranks.clear();
+        self.retries.clear();
         self.tasks.clear();
     }
 }
@@ -118,8 +141,11 @@ impl ErrorReceipt {
 
     /// Forgets the failed calls of the current task, unless one is later than this error.
     pub fn release_current_task(&self) {
+        self.release_task(TaskId::get_current());
+    }
+
+    pub(super) fn release_task(&self, task: TaskId) {
         let FailedCalls { ranks, tasks, .. } = &mut *self.failed_calls.lock();
-        let task = TaskId::get_current();
         let Some(failures) = tasks.get(&task).filter(|it| it.generation <= self.generation) else {
             return;
         };
@@ -149,7 +175,31 @@ mod tests {
         calls.add_failure([(task, first)].into_iter());
         let results = [second, first, second, third].map(|id| calls.admit_call(task, id));
         assert_eq!(results, [false, true, true, true]);
+        calls.add_recorded_id(first);
+        calls.add_recorded_id(second);
         assert!(calls.ranks.is_empty() && calls.tasks.is_empty());
+    }
+
+    #[test]
+    fn a_failed_retry_of_another_task_stops_a_producer_that_has_received_no_error() {
+        let consumer = std::thread::spawn(TaskId::get_current).join().unwrap();
+        for has_received_error in [false, true] {
+            let (calls, producer) = (Arc::<Mutex<FailedCalls>>::default(), TaskId::get_current());
+            let [first, second] = std::array::from_fn(|_| RequestId::generate());
+            calls.lock().add_failure([(producer, first)].into_iter());
+            assert!(calls.lock().admit_call(consumer, first));
+            if has_received_error {
+                ErrorReceipt::new(&calls).release_current_task();
+            }
+            let mut calls = calls.lock();
+            for _ in 0..2 {
+                calls.add_failure([(consumer, first)].into_iter());
+                assert_eq!(calls.admit_call(producer, second), has_received_error);
+                assert!(calls.admit_call(consumer, first));
+            }
+            calls.add_recorded_id(first);
+            assert!(calls.ranks.is_empty() && calls.retries.is_empty() && calls.tasks.is_empty());
+        }
     }
 
     #[test]

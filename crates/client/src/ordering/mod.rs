@@ -1,6 +1,7 @@
 //! Ordered mode, which `docs/api.md` specifies. A record joins a chain when its call begins, and
 //! its `after` keeps it from committing before an earlier record of that chain.
 
+mod active_calls;
 mod chain;
 mod failed_calls;
 
@@ -14,6 +15,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
+use self::active_calls::ActiveCalls;
+pub(crate) use self::active_calls::CallGuard;
 use self::chain::{Chain, SignedRequest};
 pub(crate) use self::chain::{Dependency, RowOptions};
 pub(crate) use self::failed_calls::ErrorReceipt;
@@ -38,6 +41,7 @@ type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
 pub(crate) struct Chains {
     reader: Arc<Reader>,
     pub runtime: Handle,
+    pub active_calls: ActiveCalls,
     signing_permits: Semaphore,
     state: Mutex<State>,
 }
@@ -68,6 +72,7 @@ impl Chains {
         Arc::new(Self {
             reader,
             runtime: Handle::current(),
+            active_calls: ActiveCalls::default(),
             signing_permits,
             state: Mutex::default(),
         })

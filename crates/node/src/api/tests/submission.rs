@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, pending, try_join_all};
+use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::FileId;
 use kiravale_client::{
     Client, ClientConfig, Error, Record, RefusalReason, RejectionReason, Signer,
@@ -255,6 +255,44 @@ async fn an_ordered_call_that_is_no_longer_polled_blocks_no_later_one() {
     let last = wait_for(client.submit(build_record(2))).await.unwrap();
     let earlier = wait_for(try_join_all(calls)).await.unwrap();
     assert!(earlier.iter().all(|it| it.entry.position < last.entry.position));
+}
+
+#[tokio::test]
+async fn no_call_passes_a_failed_record_whose_error_buffered_withholds() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let invalid_record = Record::new(EntryKind::PaymentRelease, "x".repeat(1000), "");
+    // These are the polls of `buffered`, which yields the outcome of `earlier_call` first.
+    let mut earlier_call = Box::pin(client.submit(build_record(0)));
+    assert!(futures::poll!(&mut earlier_call).is_pending());
+    wait_for(client.submit(invalid_record)).await.unwrap_err();
+    for index in [1, 2] {
+        let outcome = wait_for(client.submit(build_record(index))).await;
+        assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+    }
+    wait_for(earlier_call).await.unwrap();
+    assert_eq!(wait_for(client.submit(build_record(3))).await.unwrap().entry.position, Position(1));
+}
+
+#[tokio::test]
+async fn buffered_calls_that_retry_at_once_can_omit_a_failed_record() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let mut records =
+        Vec::from_iter((0..600).map(|_| Record::new(EntryKind::PaymentRelease, "A", "")));
+    records[300].trade_id = "x".repeat(1000);
+    let calls = records.iter().map(async |record| {
+        loop {
+            match client.submit(record.clone()).await {
+                Err(Error::PredecessorFailed) => {}
+                outcome => return outcome.is_ok(),
+            }
+        }
+    });
+    let outcomes: Vec<_> = wait_for(futures::stream::iter(calls).buffered(600).collect()).await;
+    assert_eq!(outcomes, Vec::from_iter((0..600).map(|index| index != 300)));
 }
 
 /// Never signs the request with `blocked_id`.
