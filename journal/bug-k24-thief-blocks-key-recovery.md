@@ -12,9 +12,8 @@ accept. A replacement with the old tag is skipped if it would open a proposal. F
 keeps the old tag: it takes effect at once, a thief who could act before it could as well replace the key, and released readers
 and signed files keep working.
 
-The first fix made `prove-key` default to the client role, which broke the documented recovery of 0.2.0 and the original script. Without `--role` it
-now prints both signatures as one value, and each command publishes only its own. A thief who also intercepts that value can still register the key, so the runbook
-keeps `--role governance`.
+`prove-key` defaults to the client role, and prints what 0.2.0 printed. So a quorum's recovery, and the script that showed this bug, need `--role governance`. A default that printed
+both signatures was reverted: 0.2.0's `register-client` refused it, so it broke a routine registration to spare a rare recovery one option.
 
 Reserving the key of an open proposal was considered and not built. A thief who also has a validator sees the proposal in
 its batch, and can have the registration ordered first.
@@ -26,7 +25,7 @@ releases, and a block that protocol 2 voted for is rebuilt with `RuleVersion::Se
 `a_thief_cannot_register_a_proposed_governance_key_as_a_client_key`, `earlier_rules_record_only_replacements_with_client_proofs`
 and `a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules` cover the rules.
 
-**Cost.** A new signed statement and a changed block rule. A proof for another member's `replace-key` must be made again, and an earlier command takes only the output of `prove-key --role client`. An
+**Cost.** A new signed statement and a changed block rule. A proof for another member's `replace-key` must be made again. An
 older Rust SDK does not apply a replacement with the new tag, so its subscription by member misses the client keys that the
 new governance key registers. That is confined to a recovery by the quorum and to a replacement at the registration limit
 (K41), before which subscribers must upgrade. It cannot be avoided there: the released code accepts only a proof that also

@@ -29,12 +29,10 @@ def test_a_quorum_replaces_a_key_whose_thief_copies_the_proof(new_devnet: Devnet
         proof = json.loads(devnet.run_command("kiravale", *arguments))["proof"]
         return [public_key, "--proof", proof, "--member", member]
 
-    arguments = build_arguments("--role", "client")
-    error = devnet.run_failing_command(*build_command(devnet, 0, "replace-key", *arguments))
+    error = devnet.run_failing_command(*build_command(devnet, 0, "replace-key", *build_arguments()))
     assert "--role governance" in error
-    outcome = devnet.run_json_command(*build_command(devnet, 0, "replace-key", *build_arguments()))
     arguments = build_arguments("--role", "governance")
-    assert outcome["key"]["proof"] in arguments
+    outcome = devnet.run_json_command(*build_command(devnet, 0, "replace-key", *arguments))
     error = devnet.run_failing_command(*build_command(devnet, 3, "register-client", *arguments))
     assert "proof of possession" in error
     for approver in [1, 2]:

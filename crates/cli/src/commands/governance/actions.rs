@@ -86,9 +86,9 @@ pub struct Owner {
 pub struct NewKey {
     /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
-    /// What `kiravale prove-key` printed for the new key
-    #[arg(long, value_name = "HEX", value_parser = parse_proofs)]
-    proof: Option<[Signature; 2]>,
+    /// What `kiravale prove-key` printed for the new key; for another member's governance key, with `--role governance`
+    #[arg(long, value_name = "HEX")]
+    proof: Option<Signature>,
     #[command(flatten)]
     owner: Owner,
 }
@@ -122,10 +122,7 @@ impl MemberAction {
         let prove_key = |NewKey { new_key, proof, owner }, role: KeyRole| -> Result<_> {
             let member = get_name(owner)?;
             let key = match proof {
-                Some(proofs) => ProvenKey {
-                    public_key: read_public_key(&new_key)?,
-                    proof: proofs[role as usize],
-                },
+                Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
                 None => {
                     role.prove_possession(&read_key_file(new_key.as_ref())?, ledger_id, &member)
                 }
@@ -172,16 +169,6 @@ impl QuorumAction {
             Self::SuspendAuditor { auditor } => Action::SuspendAuditor { auditor },
             Self::ReinstateAuditor { auditor } => Action::ReinstateAuditor { auditor },
         })
-    }
-}
-
-/// Returns the proof for each [`KeyRole`]. `text` has one signature for any role, or one for each.
-fn parse_proofs(text: &str) -> Result<[Signature; 2]> {
-    match text.trim().split_at_checked(2 * size_of::<Signature>()) {
-        Some((first, second)) if first.len() == second.len() => {
-            Ok([first.parse()?, second.parse()?])
-        }
-        _ => Ok([text.parse()?; 2]),
     }
 }
 

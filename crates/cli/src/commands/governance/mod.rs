@@ -85,9 +85,9 @@ pub struct ProofArguments {
     /// The member that will register it
     #[arg(long, value_name = "NAME")]
     member: String,
-    /// Prove only this role: `client` for register-client, or `governance` for replace-key
-    #[arg(long, value_enum)]
-    role: Option<KeyRole>,
+    /// What the key will be: `client` for register-client, or `governance` for replace-key
+    #[arg(long, value_enum, default_value = "client")]
+    role: KeyRole,
     #[command(flatten)]
     genesis: GenesisArgument,
 }
@@ -162,10 +162,7 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
 pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     let ledger_id = arguments.genesis.read_genesis()?.compute_ledger_id();
     let key = read_key_file(&arguments.key_file)?;
-    let roles = arguments.role.map_or(vec![KeyRole::Client, KeyRole::Governance], |it| vec![it]);
-    let proofs = roles.iter().map(|it| it.prove_possession(&key, &ledger_id, &arguments.member));
-    let proof = String::from_iter(proofs.map(|it| it.proof.to_string()));
-    print_json(&json!({ "public_key": key.get_public_key(), "proof": proof }))
+    print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)))
 }
 
 async fn sign_and_submit(
