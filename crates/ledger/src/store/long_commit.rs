@@ -17,7 +17,7 @@ use super::catch_up::Commit;
 use super::certificate_gaps::MAX_SKIPPED_CERTIFICATE_COUNT;
 use super::certificates::StoredHead;
 use super::shared::Shared;
-use crate::{ImportError, Ledger, LedgerBlock, LedgerReader};
+use crate::{ImportError, Ledger, LedgerBlock, LedgerReader, PlannedReopening};
 
 pub const WRITE_BYTES: usize = 16 << 20;
 const REOPENING_REASON: &str = "the sources of the new blocks have lost their certificates";
@@ -35,6 +35,11 @@ pub struct StagedBlocks {
 }
 
 impl LedgerReader {
+    /// Returns whether the ledger has stopped for a [`PlannedReopening`]. Its writer may still store blocks.
+    pub fn is_reopening_planned(&self) -> bool {
+        self.0.failure.get().is_some_and(|error| PlannedReopening::find_cause(error).is_some())
+    }
+
     /// Returns the offset and the height after the imported blocks that wait for their certificate.
     pub fn get_staged_end(&self) -> Option<(u64, Height)> {
         let end = *self.0.staged_end.lock();

@@ -190,7 +190,8 @@ impl Instance {
         let probes = &environment.monitor.probes;
         probes.watch_runtime("api");
         probes.watch_consumer("core", core.inbox.clone());
-        probes.watch_consumer("ledger", ledger_queue.clone());
+        let watched_queue = ledger_queue.clone();
+        probes.watch_ledger_thread(reader.clone(), move || watched_queue.get_busy_duration());
         probes.watch_consumer("ledger-append", append_jobs);
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {

@@ -31,7 +31,7 @@ use tokio::sync::oneshot;
 pub(crate) use self::admission_metrics::AdmissionOutcome;
 pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
-use self::progress::ProgressProbes;
+pub(crate) use self::progress::ProgressProbes;
 pub(crate) use self::stages::{Stage, StageMetrics};
 use crate::api::Api;
 use crate::damage_reporter::DamageReporter;

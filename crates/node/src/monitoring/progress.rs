@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kiravale_ledger::measure_pending_file_operation;
+use kiravale_ledger::{LedgerReader, measure_pending_file_operation};
 use parking_lot::Mutex;
 
 use crate::queue::WorkQueue;
@@ -25,6 +25,20 @@ impl ProgressProbes {
         self.0.lock().push((name, Box::new(move || queue.get_busy_duration())));
     }
 
+    /// Watches the thread `ledger`. Storing a long certificate gap may take minutes, so as in recovery each
+    /// file operation is then one step.
+    pub fn watch_ledger_thread(
+        &self,
+        reader: LedgerReader,
+        get_busy_duration: impl Fn() -> Duration + Send + 'static,
+    ) {
+        let measure_step = move || match reader.is_reopening_planned() {
+            true => measure_pending_file_operation(),
+            false => get_busy_duration(),
+        };
+        self.0.lock().push(("ledger", Box::new(measure_step)));
+    }
+
     /// Watches the worker of the current runtime.
     pub fn watch_runtime(&self, name: &'static str) {
         let next_tick = Arc::new(Mutex::new(Instant::now()));
@@ -42,7 +56,7 @@ impl ProgressProbes {
         self.0.lock().clear();
     }
 
-    pub(super) fn measure_steps(&self) -> Vec<(&'static str, Duration)> {
+    pub fn measure_steps(&self) -> Vec<(&'static str, Duration)> {
         self.0.lock().iter().map(|(name, probe)| (*name, probe())).collect()
     }
 

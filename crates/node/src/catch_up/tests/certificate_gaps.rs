@@ -74,9 +74,13 @@ async fn a_gap_of_all_sources_is_downloaded_in_ranges_of_the_requested_length() 
     };
     let network = connect_nodes(&fixture, readers, forge_ancestor, false).await;
     ledger.import(download_first_range(&network).await.unwrap()).unwrap();
+    let probes = crate::monitoring::ProgressProbes::default();
+    probes.watch_ledger_thread(ledger.get_reader(), || Duration::MAX);
+    assert_eq!(probes.measure_steps(), [("ledger", Duration::MAX)]);
     let error = import_ranges(&network, &mut ledger, Height(BLOCK_COUNT / 8)).unwrap_err();
+    assert!(probes.measure_steps()[0].1 < Duration::MAX, "storing the gap counts as one step");
     assert!(error.to_string().contains("reopening the ledger recovers them"), "{error}");
-    drop(ledger);
+    drop((ledger, probes));
     let ledger = open_ledger(&fixture, &directory);
     assert_eq!(ledger.get_lost_positions(), None);
     let range = source.get_reader().export_range(CHUNK_BYTES, 1).unwrap().unwrap();
