@@ -588,6 +588,26 @@ def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
     assert [str(it.entry.request.envelope.request_id) for it in timeline.entries] == request_ids
 
 
+def test_a_producer_need_not_repeat_a_failed_call_for_a_recorded_id(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recorded, first, second = (build_record("LC-1", str(uuid4())) for _ in range(3))
+
+    async def submit_records() -> list[CommitCertificate]:
+        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            await client.submit(recorded)
+            handlers = intercept_requests(monkeypatch)
+            futures = [await client.start_submission(it) for it in [first, recorded, second]]
+            (await handlers.get())(SignerError("injected"))
+            monkeypatch.undo()
+            await asyncio.gather(*map(start_consumer, futures), return_exceptions=True)
+            return [await client.submit(it) for it in [first, second]]
+
+    positions = [it.entry.position for it in asyncio.run(submit_records())]
+    assert positions == sorted(positions)
+
+
 async def start_in_new_task(
     client: AsyncClient, record: Record
 ) -> asyncio.Future[CommitCertificate]:

@@ -63,10 +63,11 @@ class FailedCalls:
             self._insert_call(task, request_id, -next(self._ranks))
 
     def add_refusal(self, task: object, request_id: UUID) -> None:
-        if request_id not in self._recorded_ids:
-            self._insert_call(task, request_id, next(self._ranks))
+        self._insert_call(task, request_id, next(self._ranks))
 
     def _insert_call(self, task: object, request_id: UUID, rank: int) -> None:
+        if request_id in self._recorded_ids:
+            return
         record = self._records.setdefault(request_id, _FailedRecord(rank))
         earlier_owners = self._retries.pop(request_id, ())
         for failures in {self._tasks.setdefault(task, _TaskFailures()), *earlier_owners}:

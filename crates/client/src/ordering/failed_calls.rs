@@ -82,13 +82,14 @@ impl FailedCalls {
     }
 
     pub fn add_refusal(&mut self, task: TaskId, request_id: RequestId) {
-        if !self.recorded_ids.contains(&request_id) {
-            self.rank_count += 1;
-            self.insert_call(task, request_id, self.rank_count);
-        }
+        self.rank_count += 1;
+        self.insert_call(task, request_id, self.rank_count);
     }
 
     fn insert_call(&mut self, task: TaskId, request_id: RequestId, rank: i64) {
+        if self.recorded_ids.contains(&request_id) {
+            return;
+        }
         let (rank, tasks) = self.ranks.entry(request_id).or_insert((rank, HashSet::new()));
         tasks.insert(task);
         let failures = self.tasks.entry(task).or_default();
@@ -169,7 +170,7 @@ mod tests {
         let (mut calls, task) = (FailedCalls::default(), TaskId::get_current());
         let [recorded, first, second, third] = std::array::from_fn(|_| RequestId::generate());
         calls.add_recorded_id(recorded);
-        calls.add_failure([(task, first), (task, second)].into_iter());
+        calls.add_failure([(task, first), (task, recorded), (task, second)].into_iter());
         let results = [third, second, recorded, first, third].map(|id| calls.admit_call(task, id));
         assert_eq!(results, [false, false, true, true, false]);
         calls.add_failure([(task, first)].into_iter());
