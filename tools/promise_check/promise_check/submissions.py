@@ -81,14 +81,8 @@ class _SubmissionChecker:
                 timing.record_minimum(self.observations.sent_at, position, earliest_sent_at)
         if purpose in ("original", "dependent"):
             member = self.history.genesis.client_keys.get(request.client, -1)
-            new_request = timing.NewRequest(
-                sent_at,
-                completed_at,
-                expires_at=request.expires_at * 1000,
-                is_certified=outcome in ("certified", "conflict"),
-                is_rejected=outcome == "rejected",
-                member=member,
-            )
+            is_certified = outcome in ("certified", "conflict")
+            new_request = timing.NewRequest(sent_at, completed_at, is_certified, member)
             self.observations.new_requests.append(new_request)
         if purpose == "dependent" and position is not None:
             prerequisite_key = formats.parse_key(prerequisite)

@@ -23,9 +23,7 @@ class NewRequest(NamedTuple):
 
     sent_at: int
     completed_at: int
-    expires_at: int
     is_certified: bool
-    is_rejected: bool
     member: int
 
 
@@ -140,11 +138,8 @@ def check_progress(
 
     requests = sorted(observations.new_requests)
     pending_intervals = merge_intervals((it.sent_at, it.completed_at) for it in requests)
-    proof_times = _list_expiry_proof_times(requests)
-    progress_times = sorted(_list_progress_times(history, observations) + proof_times)
-    gaps = list(_list_gaps(pending_intervals, progress_times))
-    idle_times = sorted([end for _, end in pending_intervals] + proof_times)
-    resume_waits = list(_list_resume_waits(history, requests, idle_times))
+    gaps = list(_list_gaps(pending_intervals, _list_progress_times(history, observations)))
+    resume_waits = list(_list_resume_waits(history, requests, pending_intervals))
     statistics = findings.statistics
     statistics["longest stable commit gap, ms"] = check_waits(gaps, "a new highest position")
     statistics["longest commit gap with any faults, ms"] = _compute_longest_ms(gaps)
@@ -170,18 +165,6 @@ def _list_progress_times(history: History, observations: Observations) -> list[i
     return sorted(set(accumulate(times, min)))
 
 
-def _list_expiry_proof_times(requests: list[NewRequest]) -> list[int]:
-    """Returns when a request was proven expired while every pending one had expired.
-
-    Nothing can commit then, so these proofs are the only possible progress. `requests` is sorted.
-    """
-    unexpired_until = list(
-        accumulate((min(it.expires_at, it.completed_at) for it in requests), max)
-    )
-    times = (it.completed_at for it in requests if it.is_rejected)
-    return [it for it in times if unexpired_until[bisect_left(requests, (it + 1,)) - 1] < it]
-
-
 def _list_gaps(pending_intervals: list[Interval], times: list[int]) -> Iterator[Interval]:
     for start, end in pending_intervals:
         inner_times = times[bisect_right(times, start) : bisect_left(times, end)]
@@ -189,7 +172,7 @@ def _list_gaps(pending_intervals: list[Interval], times: list[int]) -> Iterator[
 
 
 def _list_resume_waits(
-    history: History, requests: list[NewRequest], idle_times: list[int]
+    history: History, requests: list[NewRequest], pending_intervals: list[Interval]
 ) -> Iterator[Interval]:
     """Yields the time from the first request after each fault boundary to a certificate for any.
 
@@ -202,14 +185,14 @@ def _list_resume_waits(
     for boundary in _list_fault_boundaries(history):
         previous_count = backlog_count
         backlog_count = bisect_left(requests, (boundary - MIN_BACKLOG_AGE_US,))
-        for _, completed_at, *_, member in requests[previous_count:backlog_count]:
+        for _, completed_at, _, member in requests[previous_count:backlog_count]:
             backlog_ends[member] = max(completed_at, backlog_ends.get(member, 0))
         first_index = bisect_left(requests, (boundary,))
         for index in range(first_index, len(requests)):
-            start, member = requests[index].sent_at, requests[index].member
+            start, _, _, member = requests[index]
             if start >= first_certified_at[first_index]:
                 break
             if start >= backlog_ends.get(member, 0):
-                idle_at = idle_times[bisect_left(idle_times, start)]
+                idle_at = next(end for _, end in pending_intervals if end >= start)
                 yield start, min(idle_at, first_certified_at[first_index])
                 break

@@ -171,27 +171,6 @@ def test_idle_time_is_no_commit_gap(recording: Recording, find_violations: FindV
     assert find_violations() == set()
 
 
-@pytest.mark.parametrize(
-    ("proven_s", "has_unexpired_request", "is_violation"),
-    [([14, 18, 22], False, False), ([14, 20], False, True), ([14, 18, 22], True, True)],
-)
-def test_expiry_proof_is_progress_only_while_no_request_can_commit(
-    recording: Recording,
-    find_violations: FindViolations,
-    proven_s: list[float],
-    has_unexpired_request: bool,
-    is_violation: bool,
-) -> None:
-    recording.add_fault("benign", [2], 10, 50)
-    recording.append_block([], 13)
-    for number, time_s in enumerate(proven_s, 10):
-        request = sign_request(number, expires_at=get_ledger_time(12))
-        recording.add_submission(request, REJECTED, 10, time_s)
-    if has_unexpired_request:
-        recording.commit_request(sign_request(5), 21)["sent_at"] = get_time(15)
-    assert find_violations() == ({Promise.COMMIT_GAP} if is_violation else set())
-
-
 def add_late_certificates(recording: Recording, sent_s: float, completed_s: list[float]) -> None:
     """Commits one request per element of `completed_s`, at increasing positions."""
     for number, time_s in enumerate(completed_s, 10):

@@ -6,7 +6,7 @@ use super::fault_timeline::FaultTimeline;
 use super::iter_submissions;
 use super::progress::{MAX_COMMIT_GAP, get_duration};
 use super::verdict::{ViolationLog, report_violation};
-use crate::history::{History, Outcome, Purpose, Submission};
+use crate::history::{History, Outcome, Purpose, RequestSummary, Submission, Time};
 
 /// An honest validator's clock error (R5).
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(5);
@@ -25,8 +25,8 @@ pub fn check_answers(histories: &[History], timeline: &FaultTimeline, log: &mut 
             );
         }
         let valid_request = submission.request.filter(|_| submission.purpose != Purpose::Invalid);
-        let Some(request) = valid_request else { continue };
-        let (key, expiry_time) = (request.key, request.get_expiry_time());
+        let Some(RequestSummary { key, expires_at, .. }) = valid_request else { continue };
+        let expiry_time = Time(expires_at.0.saturating_mul(1000));
         match &submission.outcome {
             Outcome::Rejected { reason }
                 if completed_at.saturating_add(MAX_CLOCK_ERROR) < expiry_time =>

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::fault_timeline::FaultTimeline;
 use super::verdict::{ViolationLog, report_violation};
 use super::{count_preloaded_entries, iter_submissions};
-use crate::history::{History, Outcome, Submission, Time};
+use crate::history::{History, Submission, Time};
 
 pub const MAX_COMMIT_GAP: Duration = Duration::from_secs(5);
 /// A request that has been pending this long at a fault belongs to a backlog that precedes it.
@@ -23,9 +23,6 @@ pub struct ProgressCheck<'a> {
     requests: Vec<&'a Submission>,
     /// The maximal intervals during which one of `requests` was pending, in order.
     pending_intervals: Vec<Range<Time>>,
-    /// The times at which a request was proven expired while every pending one had expired, in
-    /// order. Nothing can commit then, so these proofs are the only possible progress.
-    expiry_proof_times: Vec<Time>,
 }
 
 impl<'a> ProgressCheck<'a> {
@@ -42,8 +39,7 @@ impl<'a> ProgressCheck<'a> {
             }
             is_overlapping
         });
-        let expiry_proof_times = collect_expiry_proof_times(&requests);
-        Self { histories, timeline, requests, pending_intervals, expiry_proof_times }
+        Self { histories, timeline, requests, pending_intervals }
     }
 
     /// Returns the longest stable time with a request pending and no certificate for a new highest
@@ -87,13 +83,10 @@ impl<'a> ProgressCheck<'a> {
         self.check_waits(waits, "a request sent after a fault", log)
     }
 
-    /// Returns the time from `start` until one of `requests` is certified, nothing is pending, or
-    /// one of `expiry_proof_times`.
+    /// Returns the time from `start` until one of `requests` is certified or nothing is pending.
     fn find_wait(&self, start: Time, requests: &[&Submission]) -> Range<Time> {
         let index = self.pending_intervals.partition_point(|interval| interval.end < start);
         let mut end = self.pending_intervals.get(index).map_or(start, |interval| interval.end);
-        let proof_index = self.expiry_proof_times.partition_point(|&time| time < start);
-        end = self.expiry_proof_times.get(proof_index).map_or(end, |&time| time.min(end));
         for request in requests {
             if request.sent_at >= end {
                 break;
@@ -128,8 +121,7 @@ impl<'a> ProgressCheck<'a> {
         max_duration
     }
 
-    /// Returns the times at which the highest position that any client had a certificate for rose,
-    /// and `expiry_proof_times`, in order.
+    /// Returns the times at which the highest position that any client had a certificate for rose.
     fn collect_progress_times(&self) -> Vec<Time> {
         let preloaded_count = count_preloaded_entries(self.histories);
         let mut certificates: Vec<_> = iter_submissions(self.histories)
@@ -138,27 +130,8 @@ impl<'a> ProgressCheck<'a> {
             .collect();
         certificates.par_sort_unstable();
         certificates.dedup_by(|(_, position), (_, highest_position)| position <= highest_position);
-        let mut times = self.expiry_proof_times.clone();
-        times.extend(certificates.into_iter().map(|(time, _)| time));
-        times.sort();
-        times
+        certificates.into_iter().map(|(time, _)| time).collect()
     }
-}
-
-/// `requests` must be sorted by `sent_at`.
-fn collect_expiry_proof_times(requests: &[&Submission]) -> Vec<Time> {
-    let rejections = requests.iter().filter(|it| matches!(it.outcome, Outcome::Rejected { .. }));
-    let mut times: Vec<_> = rejections.map(|it| it.completed_at).collect();
-    times.sort_unstable();
-    let (mut requests, mut unexpired_until) = (requests.iter().peekable(), Time(0));
-    times.retain(|&time| {
-        while let Some(request) = requests.next_if(|it| it.sent_at <= time) {
-            let expiry_time = request.request.map_or(Time(u64::MAX), |it| it.get_expiry_time());
-            unexpired_until = unexpired_until.max(expiry_time.min(request.completed_at));
-        }
-        unexpired_until < time
-    });
-    times
 }
 
 pub fn get_duration(range: Range<Time>) -> Duration {

@@ -264,11 +264,6 @@ impl Purpose {
 }
 
 impl RequestSummary {
-    /// Returns `expires_at` in the unit of the history's clock.
-    pub fn get_expiry_time(&self) -> Time {
-        Time(self.expires_at.0.saturating_mul(1000))
-    }
-
     /// Summarizes `request`. The digest covers the fields of [`Request::has_same_content`].
     pub fn new(request: &Request) -> Self {
         let content_digest = Digest::hash_parts(&[
