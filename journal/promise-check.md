@@ -184,7 +184,7 @@ Both gaps began after the load had ended and every pending request had expired, 
 
 **The checkers** counted such a request as waiting for a commit until the SDK had proven its expiry. Ending its wait at the expiry would
 have let an SDK hang unnoticed. Instead a proof of expiry now counts as progress, but only while no unexpired request is pending, so one
-is still due every 5 s.
+is still due every 5 s. That exemption was [later removed](restored-tests.md).
 
 **The Rust SDK** made f + 1 signed look-ups per expired request, and the starved generator completed 800 to 3,300 proofs per second. That
 work delayed new requests until they expired too. It now asks f + 1 validators once for all of a client's expired ids, before a certified

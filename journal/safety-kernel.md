@@ -88,7 +88,7 @@ epochs are not covered, so this is still narrower than the earlier model. No run
 | After an abort | Depth | Branches | Views | Term | Certificate sets | CPU time, at opt-level 1 | In CI |
 |---|---|---|---|---|---|---|---|
 | no | 2 | 2 | 1 | 1 | 3,337 | 160 s | |
-| yes | 2 | 2 | 1 | 1 | 3,337 | 192 s; 181 s with the model at opt-level 3 | at depth 1 |
+| yes | 2 | 2 | 1 | 1 | 3,337 | 192 s; 181 s with the model at opt-level 3 | yes |
 | no | 1 | 2 | 2 | 2 | 1,184 | 99 s | yes |
 | yes | 0 | 2 | 3 | 2 | 424 | 35 s | yes |
 | yes | 2 | 3 | 1 | 1 | | Stopped unfinished after 400 s on a busy machine | |
