@@ -47,10 +47,15 @@ class HedgedCalls(Generic[T]):
         self._next_hedge_interval = _TRANSFER_HEDGE_INTERVAL_COUNT // 2
         self._tasks: list[asyncio.Task[T]] = []
 
-    async def receive_result(self, needed_count: int) -> _Call[T] | None:
-        """Keeps at least `needed_count` calls running, and returns the next that ends, if any."""
+    async def receive_result(
+        self, needed_count: int, is_obsolete: Callable[[], bool] = lambda: False
+    ) -> _Call[T] | None:
+        """Keeps at least `needed_count` calls running, and returns the next that ends, if any.
+
+        It returns `None` within one interval after the read `is_obsolete`.
+        """
         self._start_calls(max(needed_count - len(self._calls), 0))
-        while self._calls:
+        while self._calls and not is_obsolete():
             tasks = [call.task for call in self._calls]
             await asyncio.wait(tasks, timeout=self._interval_s, return_when=asyncio.FIRST_COMPLETED)
             if call := next((it for it in self._calls if it.task.done()), None):

@@ -49,8 +49,8 @@ class Reader:
         #: The index in `order_validators` after the one that answered the last probe.
         self._next_probe_index = 0
         self._preferred_member = home_member
-        #: By member, the time of its validator's last answer. Those with the latest are asked next.
-        self._answer_times: dict[str, float] = {}
+        #: By member, the sort key of its last answer: the latest read first, and its fastest first.
+        self._answer_ranks: dict[str, tuple[float, int]] = {}
         #: The order of the others is random but fixed, so that reads share connections.
         self._order_seed = random.randbytes(16)
 
@@ -234,8 +234,15 @@ class Reader:
         """Returns `answer_count` validators' answers, or fewer if the last one `is_proven`.
 
         `replica` is asked first, but only a proven answer of it counts. After the first
-        validator's answer, `held_permit` is exchanged for one of `later_permits`.
+        validator's answer, `held_permit` is exchanged for one of `later_permits`. It fails once a
+        newer validator set is known.
         """
+        committees, started_at = self.session.consortium.committees, time.monotonic()
+        committee = committees[-1]
+
+        def is_obsolete() -> bool:
+            return committee is not committees[-1]
+
         servers = ([replica] if replica else []) + self.order_validators()
         clients = [self.session.select_validator(it) for it in servers]
         calls = HedgedCalls(clients, read, self._response_timeout_s)
@@ -243,7 +250,7 @@ class Reader:
         errors: list[UnavailableError] = []
         needed_count = 1 if is_proven else answer_count
         try:
-            while call := await calls.receive_result(needed_count):
+            while call := await calls.receive_result(needed_count, is_obsolete):
                 try:
                     answer = call.task.result()
                 except UnavailableError as error:
@@ -256,7 +263,7 @@ class Reader:
                         return [answer]
                     continue
                 answers.append(answer)
-                self._answer_times[call.client.validator.member] = time.monotonic()
+                self._answer_ranks[call.client.validator.member] = (-started_at, len(answers))
                 if is_final or len(answers) == 1:
                     self._preferred_member = call.client.validator.member
                 needed_count = answer_count - len(answers)
@@ -267,6 +274,8 @@ class Reader:
                         calls.requeue_calls()
                     await held_permit.aclose()
                     await held_permit.enter_async_context(later_permits)
+            if is_obsolete():
+                raise UnavailableError("the validator set changed during the read")
             raise self._choose_error(errors)
         finally:
             await calls.close()
@@ -274,7 +283,7 @@ class Reader:
     def order_validators(self) -> list[Validator]:
         validators = list(self.session.consortium.validators)
         random.Random(self._order_seed).shuffle(validators)
-        validators.sort(key=lambda it: -self._answer_times.get(it.member, -math.inf))
+        validators.sort(key=lambda it: self._answer_ranks.get(it.member, (math.inf, 0)))
         return sorted(validators, key=lambda it: it.member != self._preferred_member)
 
     def _choose_error(self, errors: list[UnavailableError]) -> UnavailableError:
