@@ -120,12 +120,43 @@ def test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator(
     devnet.inject_faults(3, false_history={"start": 0, "readers": [reader]})
     options = ["audit", "follow", "--once", "--validator=0", "--no-submit"]
     with edit_responses(devnet, {3: lambda *_: b""}) as genesis:
-        output = devnet.run_command("kiravale", *options, genesis, "--timeout-s=15")
-    assert "validator 3 was not cross-checked" in output
+        result = devnet.run_process(("kiravale", *options, genesis, "--timeout-s=15"), 0)
+    assert "validator 3 was not cross-checked" in result.stderr
+    assert re.fullmatch(r"(verified \d+ entries, root \w+\n)+", result.stdout)
     failures = iter([b""] * 20)
     with edit_responses(devnet, {3: lambda _, data: next(failures, data)}) as genesis:
         error = devnet.run_failing_command(*options, genesis, f"--timeout-s={TIMEOUT_S}")
     assert "validators [3] signed false responses" in error
+
+
+def test_a_single_audit_follows_a_member_whose_index_shifts(tmp_path: Path) -> None:
+    """Member 3 lies, but is unreachable until the audit has learned that its index is 2."""
+    devnet, is_cross_checking = Devnet(tmp_path), threading.Event()
+    history_path = tmp_path / "validator-sets.json"
+
+    def drop_before_removal(_: bytes, data: bytes) -> bytes:
+        return data if history_path.exists() else b""
+
+    def detect_cross_check(request_bytes: bytes, data: bytes) -> bytes:
+        # Only a cross-check sends a `ReadRange` with `max_count` 16.
+        if b"\x10\x10\x1a\x20" in request_bytes:
+            is_cross_checking.set()
+        return data
+
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=5"):
+        devnet.wait_until_voting(3)
+        key_path = devnet.environment["KIRAVALE_KEY"]
+        reader = devnet.run_json_command("keygen", key_path, "--show")["public_key"]
+        devnet.inject_faults(3, false_history={"start": 0, "readers": [reader]})
+        options = ["audit", "follow", "--once", "--no-submit", f"--timeout-s={2 * TIMEOUT_S}"]
+        with (
+            edit_responses(devnet, {0: detect_cross_check, 3: drop_before_removal}) as genesis,
+            ThreadPoolExecutor() as pool,
+        ):
+            audit = pool.submit(devnet.run_failing_command, *options, genesis)
+            assert is_cross_checking.wait(TIMEOUT_S)
+            devnet.pass_proposal("propose remove-validator member-1", [0, 2, 3, 4])
+            assert "validators [2] signed false responses" in audit.result()
 
 
 def test_follow_keeps_cross_checking_a_reachable_minority(new_devnet: Devnet) -> None:

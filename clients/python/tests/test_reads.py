@@ -158,7 +158,9 @@ def test_compare_completes_on_a_link_with_less_than_4_kib_s_per_validator(tmp_pa
         devnet.run_command("audit", "compare", "--genesis", gateway.genesis_path)
 
 
-def test_a_single_audit_cross_checks_every_validator_over_a_slow_link(tmp_path: Path) -> None:
+def test_a_single_audit_cross_checks_every_validator_over_a_slow_link(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
     """The responses of one cross-check outlast the retry period of 5 s."""
     with Devnet(tmp_path) as devnet, Gateway(devnet, tmp_path) as gateway:
         command = ["audit", "follow", "--once", f"--state={tmp_path}/audit.json"]
@@ -166,8 +168,22 @@ def test_a_single_audit_cross_checks_every_validator_over_a_slow_link(tmp_path: 
             client.submit(build_record(bytes(DOCUMENT_BYTES)), TIMEOUT_S)
         devnet.run_command(*command)
         gateway.rate_bytes_s = 200_000
-        output = devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
-    assert "not cross-checked" not in output
+        devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
+    assert "not cross-checked" not in capfd.readouterr().err
+
+
+def test_a_single_audit_does_not_wait_for_one_slow_validator(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    """Validator 3 sends at a rate that extends a timeout, and needs over 60 s."""
+    with Devnet(tmp_path) as devnet, Gateway(devnet, tmp_path) as gateway:
+        command = ["audit", "follow", "--once", f"--state={tmp_path}/audit.json"]
+        with devnet.open_client() as client:
+            client.submit(build_record(bytes(DOCUMENT_BYTES)), TIMEOUT_S)
+        devnet.run_command(*command)
+        gateway.validator_rates_bytes_s[3] = 6000
+        devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
+    assert "validator 3 was not cross-checked" in capfd.readouterr().err
 
 
 def test_a_validator_that_sends_slowly_is_left(ledger: Devnet, tmp_path: Path) -> None:
@@ -258,6 +274,46 @@ def test_a_client_waits_only_once_for_a_silent_validator(
             await reader.collect_answers(call_validator, lambda it: it.quorum)
 
     asyncio.run(asyncio.wait_for(run_reads(), TIMEOUT_S))
+
+
+def test_a_read_asks_the_fastest_validators_of_the_previous_quorum(ledger: Devnet) -> None:
+    async def run_reads() -> None:
+        config = ClientConfig(response_timeout_s=2 * TIMEOUT_S)
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer(), config) as client:
+
+            async def get_member(server: ValidatorClient) -> str:
+                return server.validator.member
+
+            quorum = await client._reader.collect_answers(get_member, lambda it: it.quorum)
+            members = await client._reader.collect_answers(get_member, lambda it: it.weak_quorum)
+            assert members == quorum[:2]
+
+    asyncio.run(asyncio.wait_for(run_reads(), TIMEOUT_S))
+
+
+@pytest.mark.parametrize("has_response", [True, False])
+def test_a_set_change_ends_the_wait_for_silent_validators(
+    ledger: Devnet, has_response: bool
+) -> None:
+    consortium = ledger.read_consortium()
+
+    async def get_set_number(_: ValidatorClient) -> int:
+        if len(consortium.committees) == 2:
+            return 1
+        # All calls of the first attempt start before the set changes.
+        await asyncio.sleep(0)
+        if len(consortium.committees) == 1:
+            consortium.committees += ledger.read_consortium().committees
+            if has_response:
+                return 0
+        await wait_forever()
+        return 0
+
+    async def run_read() -> list[int]:
+        async with AsyncClient(consortium, ledger.read_signer()) as client:
+            return await client._reader.collect_answers(get_set_number, lambda _: 4)
+
+    assert asyncio.run(asyncio.wait_for(run_read(), TIMEOUT_S)) == [1] * 4
 
 
 def test_unanswered_lookups_do_not_block_other_reads(

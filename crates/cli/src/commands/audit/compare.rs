@@ -14,6 +14,7 @@ use kiravale_types::{Digest, Position, ValidatorIndex};
 use tokio::sync::Semaphore;
 
 use super::evidence_files::EvidenceArguments;
+use super::find_member_index;
 use crate::commands::connection::{Connection, ConnectionArguments};
 use crate::commands::get_validator;
 use crate::output::{create_progress_bar, escape_text, print_line};
@@ -273,9 +274,7 @@ impl MemberReader<'_> {
     }
 
     fn find_index(&self) -> Result<ValidatorIndex, Error> {
-        let committee = self.client.get_consortium().get_committee();
-        let index = committee.get_validators().iter().position(|it| it.name == self.member);
-        index.map(|index| ValidatorIndex(index as u16)).ok_or_else(|| Error::Unavailable {
+        find_member_index(self.client, self.member).ok_or_else(|| Error::Unavailable {
             validator: self.validator,
             message: "its member was removed".to_owned(),
         })

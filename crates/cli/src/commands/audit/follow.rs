@@ -1,11 +1,12 @@
 //! `kiravale audit follow`.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::StreamExt;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt};
 use kiravale_client::{Client, EntryRange, Error, limit_stall, measure_received_bytes};
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use super::evidence_files::{EvidenceArguments, EvidenceFiles};
+use super::find_member_index;
 use super::pacing::{CROSS_CHECK_INTERVAL, Pacing};
 use crate::commands::connection::{Connection, ConnectionArguments};
 use crate::output::{OutputFile, escape_text, print_line};
@@ -24,6 +26,9 @@ const STATE_VERSION: u8 = 1;
 /// The time between two saves of the state, and between two lines of progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const CROSS_CHECK_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The last f cross-checks of `--once` may take this many times as long as all others. A slow link of
+/// the auditor delays those others too, but f slow validators do not.
+const STRAGGLER_TIMEOUT_FACTOR: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -232,16 +237,26 @@ async fn cross_check_all(client: &Client, state: AuditState, mut pacing: Pacing)
     Ok(pacing)
 }
 
-/// Repeats each validator's cross-check until it is complete, and names those for which it is not
-/// after `retry_period`. A response that is still arriving extends that time.
+/// Repeats each validator's cross-check until it is complete, and names on standard error those for
+/// which it is not after `retry_period`. A response that is still arriving extends that time, for
+/// the last f validators only by [`STRAGGLER_TIMEOUT_FACTOR`].
 async fn complete_cross_checks(
     client: &Client,
     state: AuditState,
     retry_period: Duration,
 ) -> Result<()> {
-    let deadline = Instant::now() + retry_period;
-    let checks = client.get_consortium().get_committee().iter_validators().map(async |validator| {
-        let mut cause = format!("timeout after {retry_period:?}");
+    let (started_at, committee) = (Instant::now(), client.get_consortium().get_committee());
+    let deadline = started_at + retry_period;
+    let pending_count = watch::Sender::new(committee.get_validators().len());
+    let straggler_timeout = async {
+        let _ = pending_count.subscribe().wait_for(|&it| it <= committee.get_fault_limit()).await;
+        sleep_until(deadline.max(started_at + STRAGGLER_TIMEOUT_FACTOR * started_at.elapsed()))
+            .await;
+    }
+    .shared();
+    let checks = committee.iter_validators().map(async |validator| {
+        let member = &committee.get_validators()[validator.as_usize()].name;
+        let mut last_outcome = None;
         for attempt_index in 0.. {
             let entry_count = match attempt_index {
                 _ if Instant::now() < deadline => Pacing::default().entry_count,
@@ -249,20 +264,45 @@ async fn complete_cross_checks(
                 1 => 1,
                 _ => break,
             };
-            let check = cross_check(client, validator, state, entry_count);
-            let Ok(outcome) = limit_stall(retry_period, check).await else { break };
-            match outcome? {
-                CrossCheck::Complete => return Ok(()),
-                CrossCheck::Incomplete(last_cause) => cause = last_cause,
+            let check = cross_check_member(client, member, state, entry_count);
+            let outcome = tokio::select! {
+                outcome = limit_stall(retry_period, check) => outcome,
+                () = straggler_timeout.clone() => break,
+            };
+            let Ok(outcome) = outcome else { break };
+            if !matches!(last_outcome.insert(outcome), Ok(CrossCheck::Incomplete(_))) {
+                break;
             }
             sleep(CROSS_CHECK_RETRY_DELAY).await;
         }
-        print_line(format_args!(
-            "validator {validator} was not cross-checked ({})",
-            escape_text(&cause)
-        ))
+        pending_count.send_modify(|count| *count -= 1);
+        let cause = match last_outcome.transpose()? {
+            Some(CrossCheck::Complete) => return Ok(()),
+            Some(CrossCheck::Incomplete(cause)) => cause,
+            None => format!("timeout after {:.0?}", started_at.elapsed()),
+        };
+        let detail = escape_text(&format!("{member}: {cause}"));
+        let _ = writeln!(io::stderr(), "validator {validator} was not cross-checked ({detail})");
+        Ok(())
     });
     join_all(checks).await.into_iter().collect()
+}
+
+/// If the index of `member` changes during the cross-check, another validator may have answered it.
+async fn cross_check_member(
+    client: &Client,
+    member: &str,
+    state: AuditState,
+    entry_count: u32,
+) -> Result<CrossCheck> {
+    let Some(validator) = find_member_index(client, member) else {
+        return Ok(CrossCheck::Incomplete("the member was removed".to_owned()));
+    };
+    let outcome = cross_check(client, validator, state, entry_count).await?;
+    Ok(match find_member_index(client, member) == Some(validator) {
+        true => outcome,
+        false => CrossCheck::Incomplete("a set change has shifted its index".to_owned()),
+    })
 }
 
 /// Reads the last verified entry and a random older range from `validator`. The SDK reports a false

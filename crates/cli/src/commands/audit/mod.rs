@@ -8,6 +8,8 @@ mod pacing;
 mod verify;
 
 use anyhow::Result;
+use kiravale_client::Client;
+use kiravale_types::ValidatorIndex;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -28,4 +30,11 @@ pub fn run_audit(arguments: &Arguments) -> Result<()> {
         Arguments::Damage(arguments) => crate::run_async(damage::print_damage_records(arguments)),
         Arguments::Verify(arguments) => verify::verify_history(arguments),
     }
+}
+
+/// Returns the index of `member` in the newest known validator set. A removal shifts later indexes.
+fn find_member_index(client: &Client, member: &str) -> Option<ValidatorIndex> {
+    let committee = client.get_consortium().get_committee();
+    let index = committee.get_validators().iter().position(|it| it.name == member)?;
+    Some(ValidatorIndex(index as u16))
 }
