@@ -95,6 +95,27 @@ def test_a_rotated_validator_without_a_ledger_listens_before_it_reaches_a_peer(
         devnet.wait_until_voting(3)
 
 
+def test_each_key_signs_its_successor_while_the_first_stays_mounted(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    path = devnet.stop_devnet_validator(3) / "validator.key"
+    next_path, tag = path.with_name("next-validator.key"), b"kiravale/key-succession/v1"
+    script = f'mount --bind {path} {path}; exec "$@"'
+    prefix = ("unshare", "--map-root-user", "--mount", "sh", "-ec", script, "sh")
+    with devnet.run_validator(3, prefix):
+        rotate_key(devnet, 3)
+        second_path = next_path.rename(devnet.working_directory / "second.key")
+        rotate_key(devnet, 3)
+    with devnet.run_validator(3, prefix):
+        devnet.wait_until_voting(3)
+    ledger_id = devnet.submit_record("LC-1", "x")["entry"]["request"]["envelope"]["ledger_id"]
+    expected = "02000000"
+    for old_path, new_path in [(path, second_path), (second_path, next_path)]:
+        new_key = devnet.run_json_command("keygen", str(new_path), "--show")["public_key"]
+        statement = bytes([len(tag)]) + tag + bytes.fromhex(ledger_id + new_key)
+        expected += new_key + devnet.sign_message(old_path, statement)
+    assert path.with_name("key-succession").read_bytes().hex() == expected
+
+
 def test_a_failed_move_of_the_next_key_is_retried(new_devnet: Devnet) -> None:
     devnet = new_devnet
     path = devnet.stop_devnet_validator(3) / "validator.key"

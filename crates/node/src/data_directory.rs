@@ -11,6 +11,7 @@ use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
+use parking_lot::Mutex;
 
 use crate::NodeConfig;
 use crate::directory_lock::{DirectoryLock, is_directory_locked};
@@ -33,6 +34,8 @@ pub struct DataDirectory {
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
     lock: Option<DirectoryLock>,
+    /// The last next key that was loaded. If it was not moved, a second rotation overwrites its file.
+    rotated_key: Mutex<Option<SecretKey>>,
 }
 
 /// A validator's private key, and the key of its files that derives from it.
@@ -175,7 +178,13 @@ impl DataDirectory {
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
         read_key_file(&path.join(Self::KEY_FILE))?;
-        Ok(Self { path: path.to_owned(), config, genesis, lock: None })
+        Ok(Self {
+            path: path.to_owned(),
+            config,
+            genesis,
+            lock: None,
+            rotated_key: Mutex::default(),
+        })
     }
 
     /// Returns whether a process, normally the validator, holds the lock.
@@ -220,8 +229,12 @@ impl DataDirectory {
         let next_keys = OwnKeys::new(next_key, committee);
         replace_log_key(&self.path, &keys.storage, &next_keys.storage)?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_keys.secret.get_public_key());
+        let previous_key = self.rotated_key.lock().replace(next_keys.secret.clone());
+        let old_key = previous_key
+            .filter(|it| self.find_rotated_key(committee, it).is_some())
+            .unwrap_or(keys.secret);
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
-        if let Err(error) = move_next_key(&self.path, ledger_id, &keys.secret, new_key) {
+        if let Err(error) = move_next_key(&self.path, ledger_id, &old_key, new_key) {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;

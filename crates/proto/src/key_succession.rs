@@ -21,11 +21,18 @@ impl Signable for SuccessorKey {
 }
 
 impl KeySuccession {
-    /// Appends the rotation from `old_key` to `new_key`, unless it is the last one already.
+    /// Appends the rotation from `old_key` to `new_key`, unless signatures link the two already. It
+    /// replaces an earlier rotation from `old_key`, whose new key was lost before it signed a successor.
     pub fn add_rotation(&mut self, ledger_id: &Digest, old_key: &SecretKey, new_key: PublicKey) {
+        let signer = old_key.get_public_key();
+        if self.find_latest_key(ledger_id, signer) == new_key {
+            return;
+        }
+        self.0.retain(|(it, signature)| {
+            !signer.verify(&it.get_signing_message(ledger_id), signature)
+        });
         let successor = SuccessorKey(new_key);
         self.0.push((successor, old_key.sign(&successor.get_signing_message(ledger_id))));
-        self.0.dedup();
         self.0.drain(..self.0.len().saturating_sub(MAX_ROTATION_COUNT));
     }
 
@@ -41,6 +48,16 @@ impl KeySuccession {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_key_that_signs_a_second_successor_leads_to_that_successor() {
+        let keys = [(); 3].map(|()| SecretKey::generate());
+        let [mounted_key, lost_key, current_key] = keys.each_ref().map(SecretKey::get_public_key);
+        let mut succession = KeySuccession::default();
+        succession.add_rotation(&Digest::ZERO, &keys[0], lost_key);
+        succession.add_rotation(&Digest::ZERO, &keys[0], current_key);
+        assert_eq!(succession.find_latest_key(&Digest::ZERO, mounted_key), current_key);
+    }
 
     #[test]
     fn only_a_key_of_the_latest_rotations_in_the_same_ledger_leads_to_the_current_key() {
