@@ -15,6 +15,15 @@ committed. So only the at most f validators that did not vote can deny the recor
 
 **Cost.** Absences and timelines need f + 1 validators that are not rejoining.
 
-**Open.** Asked alone, as over HTTP, a validator that did not vote still answers from the earlier head until the block commits again.
-`start_of_a_non_voter_waits_for_a_block_whose_certificate_was_lost` is expected to fail. The start-up answers would have to carry each peer's undecided
-vote. That changes the validator protocol, needs a bound for a faulty peer's false vote, and was not attempted, for lack of time.
+## A validator that did not vote
+
+Asked alone, as over HTTP, it still answered from the earlier head until the block committed again.
+
+**Fix.** Each start-up answer now names its sender's last accept, commit or finalize vote. A validator serves once its head covers its own and those
+of any q - 1 peers, which is the condition of a linearizable read (T5). Late answers count too, so f false ones cannot keep it from serving. It votes meanwhile,
+and publishes an empty batch each second, in case a named block never commits.
+
+**Tests.** `start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs` now allows no missing block, which was an expected failure.
+`false_barrier_vote_delays_a_start_only_until_the_next_honest_answer` has the faulty peer.
+
+**Cost.** 49 bytes in that answer. A start waits for the blocks that were in flight, and serves nothing while they cannot commit.

@@ -62,6 +62,8 @@ pub enum Message {
         votes: Vec<Signed<Vote>>,
         /// The first log identity that the receiver has sent in this validator set.
         log_identity: Option<Signed<LogIdentity>>,
+        /// The sender's [`kiravale_types::ReadBarrier::last_vote`], whose block may have committed.
+        barrier_vote: Option<((Epoch, u64), Digest)>,
     },
     /// T2: new evidence that has not committed.
     Evidence(Arc<Evidence>),

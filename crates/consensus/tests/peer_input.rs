@@ -144,6 +144,7 @@ fn extreme_reports_and_configurations_cause_no_panic() {
                         head: None,
                         votes: Vec::new(),
                         log_identity: None,
+                        barrier_vote: None,
                     },
                     Message::Heartbeat(build_heartbeat(values)),
                     Message::RoundTrips(vec![values[20] as u16; size]),
@@ -454,6 +455,7 @@ fn no_batch_is_fetched_before_or_between_the_downloads_of_a_start() {
             head: None,
             votes: Vec::new(),
             log_identity: None,
+            barrier_vote: None,
         };
         for step in 0..10 {
             let event = match step {

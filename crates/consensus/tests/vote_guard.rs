@@ -48,6 +48,7 @@ fn is_nullify_sent(logged_kind: VoteKind) -> bool {
             head: None,
             votes: Vec::new(),
             log_identity: None,
+            barrier_vote: None,
         };
         validator.handle_event(Event::Message(peer, answer), NOW);
         validator.handle_event(Event::Message(peer, sign_vote(VoteKind::Nullify, peer)), NOW);

@@ -165,6 +165,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             head: Some(head),
             votes: vec![sign_vote(VoteKind::Finalize)],
             log_identity: Some(CONSORTIUM.sign(LogIdentity { set_number: 0, nonce }, SIGNER)),
+            barrier_vote: None,
         },
     ]
 }

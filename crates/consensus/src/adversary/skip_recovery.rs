@@ -26,8 +26,13 @@ impl Strategy for SkipRecovery {
             _ => return Some(event),
         }
         let nonce = context.config.start_nonce;
-        let answer =
-            Message::RecoveryAnswer { nonce, head: None, votes: Vec::new(), log_identity: None };
+        let answer = Message::RecoveryAnswer {
+            nonce,
+            head: None,
+            votes: Vec::new(),
+            log_identity: None,
+            barrier_vote: None,
+        };
         Some(Event::Message(self.unanswered.pop()?, answer))
     }
 }

@@ -1,9 +1,10 @@
 //! D3: a power loss removes the ledger's unsynced blocks. They commit again before clients are served.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{CertifiedHead, ReadBarrier};
+use kiravale_types::{CertifiedHead, ReadBarrier, ValidatorIndex};
 
 use crate::instance::Context;
 use crate::lane::OwnLane;
@@ -15,14 +16,22 @@ pub(crate) struct ReplayProgress {
     /// The last logged vote that can have committed a block (T5), until the head covers it. That
     /// block's certificate may have been unsynced, and only the resent votes then restore it.
     barrier: Option<ReadBarrier>,
-    /// When the validator began to vote with `barrier` uncovered.
+    /// The same of each peer that has answered, until the head covers q - 1 of them. This validator
+    /// may not have voted for that block, and f false barriers cannot prevent the start.
+    peer_barriers: Option<BTreeMap<ValidatorIndex, ReadBarrier>>,
+    /// When the validator began to vote with an incomplete replay.
     voting_since: Option<Duration>,
 }
 
 impl ReplayProgress {
     pub fn new(Context { chain, voter, .. }: &Context) -> Self {
         let barrier = Some(voter.get_read_barrier(chain.get_height()));
-        Self { head: chain.find_pending_head(), barrier, voting_since: None }
+        Self {
+            head: chain.find_pending_head(),
+            barrier,
+            peer_barriers: Some(BTreeMap::new()),
+            voting_since: None,
+        }
     }
 
     /// Returns the logged head that the ledger has not reached yet.
@@ -30,17 +39,27 @@ impl ReplayProgress {
         self.head.as_ref()
     }
 
-    /// Returns whether the ledger has every block that committed with a logged vote.
+    pub fn record_answer(&mut self, peer: ValidatorIndex, barrier: ReadBarrier) {
+        if let Some(barriers) = &mut self.peer_barriers {
+            barriers.entry(peer).or_insert(barrier);
+        }
+    }
+
+    /// Returns whether the ledger has every block that committed before the start.
     pub fn is_complete(&self) -> bool {
-        self.barrier.is_none()
+        self.barrier.is_none() && self.peer_barriers.is_none()
     }
 
     pub fn poll(&mut self, Context { env, chain, voter, .. }: &mut Context, lane: &mut OwnLane) {
         self.head.take_if(|head| head.header.height <= chain.get_height());
         let (head, hash) = (chain.get_head().map(Arc::as_ref), &chain.get_committed().head);
         self.barrier.take_if(|barrier| barrier.is_covered_by(head, hash));
+        self.peer_barriers.take_if(|barriers| {
+            let covered = barriers.values().filter(|barrier| barrier.is_covered_by(head, hash));
+            covered.count() + 1 >= env.get_committee().get_quorum()
+        });
         // The voted block may never commit, and an idle ledger would get no later certificate.
-        if self.barrier.is_some()
+        if !self.is_complete()
             && voter.is_enabled()
             && env.is_due(*self.voting_since.get_or_insert(env.get_time()) + EMPTY_BATCH_INTERVAL)
         {

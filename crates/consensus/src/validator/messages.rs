@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use kiravale_kernel::Verified;
 use kiravale_types::limits::MAX_BATCH_BYTES;
-use kiravale_types::{Batch, Block, CertifiedHead, Header, Height, ValidatorIndex, VoteKind};
+use kiravale_types::{
+    Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, VoteKind,
+};
 
 use super::Validator;
 use crate::fetcher::MAX_FETCH_ITEM_COUNT;
@@ -61,7 +63,13 @@ impl Validator {
             }
             Message::Block(block) => self.handle_block(from, &block),
             Message::Head(head) => self.handle_head(from, &head),
-            Message::RecoveryAnswer { nonce, head, votes, log_identity } => {
+            Message::RecoveryAnswer { nonce, head, votes, log_identity, barrier_vote } => {
+                if nonce == env.config.start_nonce {
+                    self.replay.record_answer(
+                        from,
+                        ReadBarrier { height: Height(0), last_vote: barrier_vote },
+                    );
+                }
                 let certified_vote =
                     head.as_ref().and_then(|head| head.votes.get_signed(env.config.own_index));
                 let votes =
@@ -93,7 +101,11 @@ impl Validator {
             }
             let (votes, log_identity) =
                 (self.witness.get_last_votes(peer), self.witness.get_log_identity(peer));
-            self.send_answer(peer, Message::RecoveryAnswer { nonce, head, votes, log_identity });
+            let barrier_vote = self.context.voter.get_read_barrier(Height(0)).last_vote;
+            self.send_answer(
+                peer,
+                Message::RecoveryAnswer { nonce, head, votes, log_identity, barrier_vote },
+            );
         }
     }
 

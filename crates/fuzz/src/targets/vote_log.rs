@@ -160,6 +160,7 @@ pub fn start_core(chain_state: Arc<ChainState>, records: Vec<Record>) {
                 head: None,
                 votes: Vec::new(),
                 log_identity: None,
+                barrier_vote: None,
             };
             validator.handle_event(Event::Message(peer, answer), now);
         }

@@ -6,7 +6,7 @@ use kiravale_consensus::{Message, Phase, TermLength};
 use kiravale_simulator::{Disk, Packet, Settings};
 use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, View, Vote, VoteKind};
 
-use crate::script::{run_bft, run_with_settings};
+use crate::script::{Script, run_bft, run_with_settings};
 
 /// D3: `b` answers each start, and the answers of `c` and `d` are for the previous one.
 #[test]
@@ -33,17 +33,6 @@ fn start_waits_for_a_quorum_of_answers_with_its_own_nonce() {
 /// D3: every ledger loses its blocks. `a` was down while they committed, so its log lacks them too.
 #[test]
 fn start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs() {
-    check_heights_after_power_loss(1);
-}
-
-#[test]
-#[should_panic(expected = "a validator serves less than the certified height")]
-fn start_of_a_non_voter_waits_for_a_block_whose_certificate_was_lost() {
-    check_heights_after_power_loss(0);
-}
-
-/// `a`, which was down, may serve `max_missing_block_count` blocks less than were certified.
-fn check_heights_after_power_loss(max_missing_block_count: u64) {
     let edit_settings = |settings: &mut Settings| {
         settings.parameters.pin_bft_mode = true;
         settings.max_ledger_sync_latency = Duration::from_secs(1 << 30);
@@ -60,11 +49,10 @@ fn check_heights_after_power_loss(max_missing_block_count: u64) {
         }
         script.wait_until("all validators vote", |script| {
             let statuses = nodes.map(|node| script.read_status(node));
-            for (node, status) in nodes.iter().zip(&statuses) {
+            for status in &statuses {
                 // The last certificate was unsynced, so only the voters know of its block.
-                let expected_height = height.0 - u64::from(*node == a) * max_missing_block_count;
                 assert!(
-                    status.phase == Phase::Starting || status.height.0 >= expected_height,
+                    status.phase == Phase::Starting || status.height >= height,
                     "a validator serves less than the certified height"
                 );
             }
@@ -92,7 +80,13 @@ fn forged_vote_in_an_answer_is_no_state_loss() {
         script.inject_message(
             z,
             &[a],
-            Message::RecoveryAnswer { nonce, head: None, votes, log_identity: None },
+            Message::RecoveryAnswer {
+                nonce,
+                head: None,
+                votes,
+                log_identity: None,
+                barrier_vote: None,
+            },
         );
         script.run_for(Duration::from_secs(1))?;
         assert_eq!(script.count_branch("state_loss_detected"), 0);
@@ -150,4 +144,29 @@ fn second_state_loss_needs_a_second_rejoin() {
 
 fn is_answer(packet: &Packet) -> bool {
     matches!(packet.get_message(), Some(Message::RecoveryAnswer { .. }))
+}
+
+/// D3: the first two answers are those of `b` and of `z`, which names a vote that no head can cover.
+#[test]
+fn false_barrier_vote_delays_a_start_only_until_the_next_honest_answer() {
+    run_bft(|script| {
+        let [a, _, c, z] = script.assign_roles();
+        script.hold_packets(move |packet| {
+            [c, z].contains(&packet.source)
+                && matches!(packet.get_message(), Some(Message::RecoveryAnswer { .. }))
+        });
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        let find_answer = |script: &Script| {
+            script.get_held_packets().iter().find(|it| it.source == z)?.get_message().cloned()
+        };
+        script.wait_until("z answers", |it| find_answer(it).is_some())?;
+        let mut answer = find_answer(script).unwrap();
+        let Message::RecoveryAnswer { barrier_vote, .. } = &mut answer else { unreachable!() };
+        *barrier_vote = Some(((Epoch(u64::MAX), u64::MAX), Digest([1; 32])));
+        script.inject_message(z, &[a], answer);
+        script.run_for(Duration::from_secs(3))?;
+        assert_eq!(script.read_status(a).phase, Phase::Starting);
+        script.release_packets(|packet| packet.source == c);
+        script.wait_for_phase(a, Phase::Voting)
+    });
 }
