@@ -34,10 +34,10 @@ impl Environment {
         require_condition(is_recent && (!is_ahead || timestamp == parent))
     }
 
-    /// Returns whether the own clock is over [`MAX_CLOCK_OFFSET`] outside the range of the peers'.
+    /// Returns whether the own clock is over [`MAX_CLOCK_OFFSET`] outside the range of the live peers'.
     pub fn has_wrong_clock(&self) -> bool {
         let wall = self.now.wall;
-        self.find_clock_range().is_some_and(|(low, high)| {
+        self.compute_clock_range(self.peers.get_alive()).is_some_and(|(low, high)| {
             low.duration_since(wall).max(wall.duration_since(high)) > MAX_CLOCK_OFFSET
         })
     }

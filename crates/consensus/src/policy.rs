@@ -303,5 +303,7 @@ pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
 pub const DOWNLOAD_CONTINUATION: Duration = ms(30_000);
 /// The silence timeout of a link that carries one heartbeat per [`ROUND_TRIP_REPORT_INTERVAL`].
 pub const DOWNLOAD_SILENCE_TIMEOUT: Duration = ms(2500);
+/// The silence after which such a link has missed a heartbeat, and its peer is no source.
+pub const LATE_SOURCE_AGE: Duration = ms(1300);
 /// The time between two requests for a download.
 pub const CATCH_UP_INTERVAL: Duration = ms(200);

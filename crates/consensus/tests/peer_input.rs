@@ -499,6 +499,21 @@ fn download_before_the_first_vote_needs_one_heartbeat_per_second() {
     assert!(!is_alive(&core), "the silence timeout stays long after the download");
 }
 
+/// D5: `OWNER` hangs after its first heartbeat. The download asks a second source after 2 s.
+#[test]
+fn download_of_a_start_begins_at_once_and_drops_a_silent_source() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let head = build_head_event(&core, Header { height: Height(1), ..core.genesis.header });
+    let find_source = |action: Action| match action {
+        Action::CatchUp { sources, .. } => Some(sources.contains(&OWNER)),
+        _ => None,
+    };
+    let actions = core.run_step(build_heartbeats_at(1).chain([head]));
+    assert_eq!(actions.into_iter().find_map(find_source), Some(true));
+    let actions = (0..17).flat_map(|_| core.run_step(build_heartbeats_at(1).skip(1)));
+    assert_eq!(actions.filter_map(find_source).last(), Some(false));
+}
+
 /// A1, D5: a peer that votes needs frequent heartbeats to detect a silent sequencer.
 #[test]
 fn only_a_peer_that_downloads_and_does_not_vote_gets_fewer_heartbeats() {

@@ -8,7 +8,8 @@ use super::block_tree::MAX_DEPTH;
 use crate::Action;
 use crate::environment::Environment;
 use crate::policy::{
-    CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT,
+    CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LATE_SOURCE_AGE, LIVE_PATH_TIMEOUT,
+    SUBSCRIBED_BLOCK_COUNT,
 };
 
 #[derive(Default)]
@@ -41,7 +42,9 @@ impl CatchUp {
 
     pub fn poll(&mut self, env: &mut Environment, height: Height, is_voting: bool) {
         if self.deadline.is_none_or(|(earlier_target, _)| earlier_target <= height) {
-            let deadline = (self.target_height, env.get_time() + LIVE_PATH_TIMEOUT);
+            // Before it votes, a validator fetches no batch of a gap, so the live path cannot close that.
+            let timeout = LIVE_PATH_TIMEOUT * u32::from(is_voting);
+            let deadline = (self.target_height, env.get_time() + timeout);
             self.deadline = (height < self.target_height).then_some(deadline);
         }
         self.is_active = self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
@@ -88,6 +91,15 @@ impl CatchUp {
             if sources.iter().copied().filter(is_spare).count() >= env.get_committee().get_quorum()
             {
                 sources.retain(is_spare);
+            }
+            // A source that hangs stays alive for longer than the download waits before it asks the next.
+            let is_recent = |&peer: &ValidatorIndex| {
+                env.get_time() < env.peers.get_heard_at(peer) + LATE_SOURCE_AGE
+            };
+            if sources.iter().copied().filter(is_recent).count()
+                >= env.get_committee().get_weak_quorum()
+            {
+                sources.retain(is_recent);
             }
             if !sources.is_empty() {
                 env.count_branch("catch_up_requested");

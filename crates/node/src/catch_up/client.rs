@@ -134,8 +134,12 @@ impl Client {
             };
             let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
             let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
-            let task =
-                tokio::spawn(download_range(self.requester.clone(), offer, self.get_sources()));
+            let goal = self.context.goal.clone();
+            let get_sources = move || match goal.borrow().sources.as_slice() {
+                [] => sources.clone(),
+                current_sources => current_sources.to_vec(),
+            };
+            let task = tokio::spawn(download_range(self.requester.clone(), offer, get_sources));
             slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
             start = end;
         }

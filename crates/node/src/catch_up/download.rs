@@ -38,28 +38,34 @@ pub(super) enum DownloadError {
 struct Download {
     requester: Arc<Requester>,
     header: Arc<VerifiedHeader>,
-    sources: Vec<ValidatorIndex>,
+    /// Sources can hang during the download, and each would then cost every chunk a timeout.
+    get_sources: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
     chunk_bytes: u64,
     /// A range that fails repeatedly is no progress, and must not pause the core's fetches.
     is_first_attempt: bool,
 }
 
-/// Downloads the range of `offer` from `sources`.
+/// Downloads the range of `offer` from the sources that `get_sources` returns at each request.
 ///
 /// Each entry is hashed once, against the range's headers. Only if that fails is each chunk judged
 /// by its receipt, which identifies the faulty sources, and their chunks are fetched from other sources.
 pub(super) async fn download_range(
     requester: Arc<Requester>,
     offer: RangeOffer,
-    sources: Vec<ValidatorIndex>,
+    get_sources: impl Fn() -> Vec<ValidatorIndex> + Send + Sync + 'static,
 ) -> Result<VerifiedRange, DownloadError> {
     if offer.header.has_tail() {
         prove_tail(&requester, &offer.header).await?;
     }
     let chunk_bytes = requester.lock_selector().get_chunk_bytes();
     let is_first_attempt = requester.record_download(offer.header.get_positions().end);
-    let download =
-        Download { requester, header: offer.header, sources, chunk_bytes, is_first_attempt };
+    let download = Download {
+        requester,
+        header: offer.header,
+        get_sources: Box::new(get_sources),
+        chunk_bytes,
+        is_first_attempt,
+    };
     let mut chunks = download.fetch_missing_chunks(offer.chunk.into_iter().collect()).await?;
     loop {
         let header = download.header.clone();
@@ -148,13 +154,16 @@ impl Download {
         &self,
         positions: Range<Position>,
     ) -> Result<Chunk, DownloadError> {
-        let mut chunk =
-            self.requester.fetch_chunk(&self.sources, positions.clone(), self.chunk_bytes).await;
+        let mut chunk = self
+            .requester
+            .fetch_chunk(&self.get_sources, positions.clone(), self.chunk_bytes)
+            .await;
         let deadline = Instant::now() + RETRY_PERIOD;
         while chunk.is_none() && Instant::now() < deadline {
             sleep(RETRY_DELAY).await;
-            let peers = self.requester.list_connected_peers();
-            chunk = self.requester.fetch_chunk(&peers, positions.clone(), self.chunk_bytes).await;
+            let get_peers = || self.requester.list_connected_peers();
+            chunk =
+                self.requester.fetch_chunk(get_peers, positions.clone(), self.chunk_bytes).await;
         }
         chunk.ok_or(DownloadError::Unavailable)
     }

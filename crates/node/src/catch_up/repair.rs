@@ -26,7 +26,7 @@ impl RepairClient {
     pub async fn fetch_range(&self, offsets: Range<u64>) -> Option<VerifiedRange> {
         let (offer, peers) = self.fetch_confirmed_offer(offsets).await?;
         let source = offer.source;
-        let range = download_range(self.0.clone(), offer, peers).await;
+        let range = download_range(self.0.clone(), offer, move || peers.clone()).await;
         range.inspect_err(|_| self.0.lock_selector().exclude_source(source)).ok()
     }
 

@@ -132,11 +132,11 @@ impl Requester {
         Some(offer)
     }
 
-    /// Downloads a prefix of `positions` from the best of `sources`, unless they all fail. A chunk
+    /// Downloads a prefix of `positions` from the best current source, unless they all fail. A chunk
     /// below half of `nominal_bytes` is no sample of the link.
     pub async fn fetch_chunk(
         &self,
-        sources: &[ValidatorIndex],
+        get_sources: impl Fn() -> Vec<ValidatorIndex>,
         positions: Range<Position>,
         nominal_bytes: u64,
     ) -> Option<Chunk> {
@@ -145,16 +145,13 @@ impl Requester {
             self.request_ended.notified().await;
         }
         let get_policy = |is_stalled| {
+            let sources = get_sources();
             // All of `sources` may be faulty, so they are judged against the other peers too.
             let mut peers = self.list_connected_peers();
             peers.retain(|peer| !sources.contains(peer));
-            peers.extend(sources);
+            peers.extend(&sources);
             let delay = self.lock_selector().get_hedge_delay(&peers, CHUNK_HEDGE_FACTOR);
-            HedgePolicy {
-                sources: if is_stalled { peers } else { sources.to_vec() },
-                delay,
-                fan_out: 1,
-            }
+            HedgePolicy { sources: if is_stalled { peers } else { sources }, delay, fan_out: 1 }
         };
         // Repetitions do not wait for the window, which sources that hang could fill.
         let fetch = |request| {

@@ -62,3 +62,18 @@ fn status_shows_a_clock_that_prevents_votes() {
         Ok(())
     });
 }
+
+/// The last heartbeats of the peers wait for 13 s, as in the socket of a paused validator.
+#[test]
+fn delayed_heartbeats_of_failed_peers_show_no_wrong_clock() {
+    run_optimistic(|script| {
+        script.hold_packets(|packet| packet.destination == 0);
+        script.run_for_ms(1000)?;
+        script.drop_packets(|packet| packet.destination == 0);
+        script.run_for_ms(13_000)?;
+        script.release_packets(|_| true);
+        script.run_for_ms(1000)?;
+        assert!(!script.read_status(0).has_wrong_clock);
+        Ok(())
+    });
+}

@@ -1,0 +1,17 @@
+# K309: commits that needed a restarted validator resumed after over 5 s (reduced)
+
+**Found by.** The model-made test of the catch-up fixes. It is a regression of K9's fix, after which a start closes its gap only by a download.
+
+**Symptom.** If the f nearest peers hung just after the start, commits stopped for 5.8 to 8.5 s in 10 of 10 restarts. If f had hung before it,
+at a round trip of 350 ms, they stopped for over 5 s in 14 of 15.
+
+**Cause.** The download first waited 300 ms for the live path, whose fetches were paused. Hung peers then stayed sources for 2.5 s, and a
+range kept the sources of its start, so each could cost a timeout of 2 s.
+
+**Fix.** A validator that does not vote downloads at once. A peer that has missed a heartbeat is no source while f + 1 others remain, and
+each request for a chunk uses the current sources. Sorting the late peers last, without that last change, left 4 of 10 restarts at about 6 s.
+
+**Test.** `download_of_a_start_begins_at_once_and_drops_a_silent_source` covers the first two changes. With real processes on a busy machine, the first case took
+0.7 to 3.9 s in 13 of 15 restarts, and 5.0 and 5.8 s in the others, which we did not trace. The second took 4.5 to 4.9 s in four restarts.
+
+**Cost.** None known.
