@@ -16,4 +16,4 @@ files, so accepting them would hide edits of the last entries (TE14). `verify_te
 
 **Test.** `a_copy_takes_torn_sectors_of_its_source_from_the_tail_copy` and `a_backup_restores_after_a_power_loss_during_its_extension`.
 
-**Cost.** An edit within the last sector now yields a warning and the certified bytes, and no error.
+**Cost.** An edit within the last sector of a snapshot, or of a backup without `backup-finished`, now yields a warning and the certified bytes, and no error.

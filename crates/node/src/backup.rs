@@ -31,6 +31,8 @@ use crate::{DataDirectory, DirectoryLock, NodeConfig};
 const VERSION_FILE: &str = "backup-version";
 /// Exists from before a backup's ledger is created until a run has copied and verified all of it.
 const INCOMPLETE_FILE: &str = "backup-incomplete";
+/// Exists from the end of a successful run until the next run begins. Meanwhile no write can tear a sector.
+const FINISHED_FILE: &str = "backup-finished";
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
@@ -91,6 +93,12 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     parse_text_file(&version_path, check_layout_version)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
     let (disk, marker_path) = (Disk::default(), backup_path.join(INCOMPLETE_FILE));
+    let remove_marker = |path: &Path| {
+        (disk.remove_file(path).and_then(|()| disk.sync_directory(backup_path)))
+            .with_context(|| format!("cannot remove {path:?}"))
+    };
+    let finished_path = backup_path.join(FINISHED_FILE);
+    remove_marker(&finished_path)?;
     // A failed extension leaves all that the last complete run has copied, so it needs no marker.
     if !has_ledger_files(&backup_path.join(DataDirectory::LEDGER_DIRECTORY))? {
         (disk.replace_file(&marker_path, &[]))
@@ -124,8 +132,7 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         )
     };
     let gaps = verify_backup()?;
-    (disk.remove_file(&marker_path).and_then(|()| disk.sync_directory(backup_path)))
-        .with_context(|| format!("cannot remove {marker_path:?}"))?;
+    remove_marker(&marker_path)?;
     if !gaps.is_empty() {
         tracing::warn!(
             gap_count = gaps.len(),
@@ -145,6 +152,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
             );
         }
     }
+    (disk.replace_file(&finished_path, &[]))
+        .with_context(|| format!("cannot write {finished_path:?}"))?;
     Ok(header)
 }
 
@@ -255,12 +264,18 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
+    let is_finished = source_ledger.with_file_name(FINISHED_FILE).try_exists()?;
     let ((header, (omitted_entry_count, role)), replaced_paths) =
         replace_state(data_path, |staging_path| {
             let ledger_path = staging_path.join(DataDirectory::LEDGER_DIRECTORY);
             store_committee(&Disk::default(), &ledger_path, committee.clone())?;
             copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
-                let omitted_count = ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?;
+                let omitted_count = match is_finished {
+                    true => {
+                        ledger.copy_intact_blocks(&source_ledger, handle_progress).map(|()| 0)?
+                    }
+                    false => ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?,
+                };
                 let registry = &ledger.get_chain_state().registry;
                 Ok((omitted_count, registry.get_role(&own_key.get_public_key())))
             })

@@ -345,6 +345,7 @@ fn a_backup_restores_after_a_power_loss_during_its_extension() -> Result<()> {
         let path = workspace.get_path("backup/ledger/segments/00000000.segment");
         let earlier_files = read_files(&workspace.get_path("backup"));
         workspace.run_command("backup --data-directory later/data --output backup");
+        fs::remove_file(workspace.get_path("backup/backup-finished"))?;
         for name in ["durable-length", "tail-copy"] {
             let path = workspace.get_path("backup/ledger").join(name);
             fs::write(&path, &earlier_files[&path])?;
@@ -356,6 +357,21 @@ fn a_backup_restores_after_a_power_loss_during_its_extension() -> Result<()> {
         let output = workspace.run_command(RESTORE);
         assert!(parse_entry_count(output.split_once("Restored").unwrap().1) >= count, "{output}");
     }
+    Ok(())
+}
+
+#[test]
+fn restore_refuses_an_edit_in_the_last_sector_of_a_finished_backup() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &[]);
+    workspace.run_command("backup --data-directory later/data --output backup");
+    let path = workspace.get_path("backup/ledger/segments/00000000.segment");
+    let mut bytes = fs::read(&path)?;
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes)?;
+    assert_contains(&workspace.run_failing_command(RESTORE), "cannot copy");
+    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    assert_contains(&workspace.run_command(RESTORE), "Restored");
     Ok(())
 }
 

@@ -25,6 +25,15 @@ impl Ledger {
         self.copy_with_tails(source, &mut self.open_source(source, None)?, handle_progress)
     }
 
+    /// Like [`Ledger::copy_blocks`], for a `source` in which no write was interrupted. It refuses any damage.
+    pub fn copy_intact_blocks(
+        &mut self,
+        source: &Path,
+        handle_progress: impl FnMut(Range<u64>),
+    ) -> Result<(), ScanError> {
+        self.copy_commits(&mut self.open_source(source, None)?, handle_progress)
+    }
+
     /// Like [`Ledger::copy_blocks`], for a `source` that may be a snapshot of a device. As in recovery,
     /// it ends before lost or torn blocks that were never synced. It returns the number of omitted entries.
     pub fn copy_snapshot_blocks(
