@@ -7,5 +7,7 @@ a p99 of 2.5 s at 10 tx/s.
 **Cause.** Not known. Starved processors may explain some. K69, in which slow syncs halted commits, and K146, in which duplicate fetch
 answers filled a link, have like symptoms and are fixed. Nothing shows that they were the causes.
 
-**Test.** None. These runs have no seed, and we did not repeat them. A simulation with slow enough processors would exceed any limit, but would
+**Test.** None. These runs have no seed. We repeated the 15 `promises/` workloads once on d63aeb9, on 20 cores with a load average of 84 to 218: none had a
+violation, the longest gap was 2.8 s, and two were invalid. A model-made history test on saturated processors did see stalls of 5.0 to 7.2 s, during a catch-up or after a
+restart of nearly all validators. A simulation with slow enough processors would exceed any limit, but would
 not show the cause of these stalls.
