@@ -6,7 +6,7 @@
 
 **Cause.** Heartbeats that had waited in its socket made the peers' clocks seem slow, and the status used the last reports of dead peers.
 
-**Fix.** The status uses only live peers.
+**Fix.** The status uses only live peers. K298 is the same find, and changed the order of the readiness checks.
 
 **Test.** `delayed_heartbeats_of_failed_peers_show_no_wrong_clock`.
 
