@@ -562,13 +562,17 @@ impl SparseFile {
         let (mut next_index, mut offset) =
             previous.map_or((0, 0), |(index, it)| (index + 1, it.end_offset));
         let mut head_count = 0;
-        for record in self.iter_from(offsets.start + 1)? {
+        let mut records = self.iter_from(offsets.start + 1)?;
+        while let Some(record) = records.next() {
             let (index, stored) = record?;
             if !self.has_only_erased_records(next_index..index)? {
                 return Ok(None);
             }
             if stored.end_offset >= offsets.end {
-                return Ok(Some(head_count));
+                // A copy of a later certificate may have replaced one within `offsets`.
+                let next = records.next().transpose()?;
+                let is_in_order = next.is_none_or(|(_, it)| it.end_offset > stored.end_offset);
+                return Ok(is_in_order.then_some(head_count));
             }
             (next_index, offset, head_count) = (index + 1, stored.end_offset, head_count + 1);
         }

@@ -80,9 +80,17 @@ impl LedgerScanner {
         let heads =
             iter_valid_heads(file.as_ref(), start.offset + 1, committee.clone(), workers.clone())?;
         let (record_sender, records) = mpsc::channel();
-        let heads = heads.map(move |(index, stored)| {
+        let mut heads = heads.peekable();
+        let heads = std::iter::from_fn(move || {
+            let (mut index, stored) = heads.next()?;
+            // This record ends the scan. Unless it is in order, it and its successors are part of a gap.
+            while stored.end_offset >= end_offset
+                && let Some(later) = heads.next_if(|(_, it)| it.end_offset <= stored.end_offset)
+            {
+                index = later.0;
+            }
             record_sender.send((index, stored.end_offset)).expect("the scanner owns both ends");
-            stored
+            Some(stored)
         });
         let checked_length = durable_length.filter(|_| start.offset == 0).unwrap_or(0);
         let gap_finder = GapFinder::new(directory, file, records, checked_length)?;

@@ -8,21 +8,32 @@ use kiravale_ledger::{
 };
 use tempfile::TempDir;
 
-use crate::file_editor::find_record_bytes;
+use crate::file_editor::{find_record_bytes, overwrite_bytes};
 use crate::repair::{Peer, repair_ledger};
 use crate::support::*;
 
 /// Changes the content of `certificates`, whose record length is the second argument.
 type Edit = fn(&mut Vec<u8>, usize);
 
-const LOSSES: [Edit; 6] = [
+const LOSSES: [Edit; 9] = [
     |bytes, length| bytes[..20 * length].fill(0),
     |bytes, length| bytes[5 * length..20 * length].fill(u8::MAX),
     |bytes, length| bytes[5 * length + 100] ^= 1,
     |bytes, length| [3, 9].into_iter().for_each(|index| bytes[index * length] ^= 1),
     |bytes, length| bytes.truncate(5 * length),
     |bytes, _| bytes.clear(),
+    |bytes, length| overwrite_with_head(bytes, length, 0..1),
+    |bytes, length| overwrite_with_head(bytes, length, 5..8),
+    |bytes, length| {
+        let head_index = bytes.len() / length - 1;
+        overwrite_with_head(bytes, length, 0..head_index);
+    },
 ];
+
+fn overwrite_with_head(bytes: &mut [u8], record_bytes: usize, indexes: std::ops::Range<usize>) {
+    let content = bytes[bytes.len() - record_bytes..bytes.len() - size_of::<u32>()].to_vec();
+    indexes.for_each(|index| overwrite_bytes(bytes, index * record_bytes, &content));
+}
 
 fn find_gaps(directory: &Path) -> Vec<CertificateGap> {
     let mut scanner = LedgerScanner::open(directory, CONSORTIUM.committee.clone()).unwrap();
