@@ -176,6 +176,11 @@ pub fn check_ledger_complete(ledger_path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether `ledger_path` is the ledger of a finished backup, in which no write can be torn.
+pub fn is_finished_backup(ledger_path: &Path) -> std::io::Result<bool> {
+    ledger_path.with_file_name(FINISHED_FILE).try_exists()
+}
+
 /// Even an empty ledger has metadata files. A failed first restore leaves only directories.
 fn has_ledger_files(ledger_path: &Path) -> Result<bool> {
     match fs::read_dir(ledger_path) {
@@ -264,7 +269,7 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let is_finished = source_ledger.with_file_name(FINISHED_FILE).try_exists()?;
+    let is_finished = is_finished_backup(&source_ledger)?;
     let ((header, (omitted_entry_count, role)), replaced_paths) =
         replace_state(data_path, |staging_path| {
             let ledger_path = staging_path.join(DataDirectory::LEDGER_DIRECTORY);

@@ -35,7 +35,8 @@ mod volumes;
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
 pub use backup::{
-    ConfigSource, RestoreReport, check_ledger_complete, create_backup, restore_backup,
+    ConfigSource, RestoreReport, check_ledger_complete, create_backup, is_finished_backup,
+    restore_backup,
 };
 pub use config::NodeConfig;
 pub use core_handle::CoreHandle;

@@ -164,7 +164,8 @@ pub fn scan_archive(
 }
 
 /// The blocks that `visit` receives are certified history only if this succeeds. With
-/// `accepts_torn_sector` it takes a last synced sector that does not verify from `tail-copy`.
+/// `accepts_torn_sector` it takes a last synced sector that does not verify from `tail-copy`, unless
+/// `path` is a finished backup.
 pub fn scan_directory(
     path: &Path,
     known: Arc<Committee>,
@@ -174,6 +175,8 @@ pub fn scan_directory(
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     let context = || format!("cannot read the ledger in {path:?}");
     kiravale_node::check_ledger_complete(&ledger_path).with_context(context)?;
+    let is_finished = kiravale_node::is_finished_backup(&ledger_path).with_context(context)?;
+    let accepts_torn_sector = accepts_torn_sector && !is_finished;
     let mut scanner = LedgerScanner::open(&ledger_path, known).with_context(context)?;
     let bar = create_byte_progress_bar(scanner.get_byte_count());
     while let Some(result) = scanner.next() {
@@ -191,6 +194,10 @@ pub fn scan_directory(
                     continue;
                 }
                 let explanation = match scanner.is_failed_block_unwritten() {
+                    _ if resumed.is_some() && is_finished => {
+                        ". Only the last synced sector differs, and tail-copy holds the certified bytes. No power loss \
+                        tears a finished backup, so `kiravale restore` and --from use them only once backup-finished is removed"
+                    }
                     _ if resumed.is_some() => {
                         ". Only the last synced sector differs, which a power loss can tear, and tail-copy holds the \
                         certified bytes. A start, `kiravale backup`, `kiravale restore` and --from use them"

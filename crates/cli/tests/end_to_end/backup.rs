@@ -370,7 +370,10 @@ fn restore_refuses_an_edit_in_the_last_sector_of_a_finished_backup() -> Result<(
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(path, bytes)?;
     assert_contains(&workspace.run_failing_command(RESTORE), "cannot copy");
+    let get = "get --position 0 --genesis backup/genesis.json --from backup";
+    assert_contains(&workspace.run_failing_command(get), "backup-finished");
     fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    workspace.run_command(get);
     assert_contains(&workspace.run_command(RESTORE), "Restored");
     Ok(())
 }
