@@ -13,5 +13,4 @@ of all validators keeps nobody out, and f liars decide nothing.
 
 **Test.** `test_unfit_candidate.py`. Each of its four tests failed before. `test_a_validator_that_boots_a_year_ahead_is_not_ready` already passed.
 
-**Cost.** One round of status calls. The candidate cannot know of a firewall or of an offset that is too high. It misses a lacking offset
-if the latest head is older than that offset.
+**Cost.** One round of status calls. The candidate cannot know of a firewall. K311 added the API address, and K312 replaced the lower bound with the block clock.

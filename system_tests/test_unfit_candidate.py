@@ -1,5 +1,6 @@
 """A new member that could not vote records no Match until the cause is removed."""
 
+import re
 from collections.abc import Iterator
 from contextlib import ExitStack
 
@@ -44,6 +45,23 @@ def test_a_peer_address_that_cannot_be_bound(new_devnet: Devnet, peer_address: s
         with occupy_address(peer_address):
             start_refusing_candidate(new_devnet, stack, peer_address)
         wait_for_set(new_devnet, 1)
+
+
+@pytest.mark.usefixtures("peer_address")
+def test_an_api_address_that_cannot_be_bound(new_devnet: Devnet) -> None:
+    description = (new_devnet.working_directory / "new.toml").read_text()
+    [address] = re.findall('api_address = "(.*)"', description)
+    with ExitStack() as stack:
+        with occupy_address(address):
+            start_refusing_candidate(new_devnet, stack, address)
+        wait_for_set(new_devnet, 1)
+
+
+@pytest.mark.usefixtures("peer_address")
+def test_a_ledger_time_offset_that_no_block_reveals(new_devnet: Devnet) -> None:
+    new_devnet.run_script("echo 'ledger_time_offset_s = 60' >> candidate/config.toml")
+    with ExitStack() as stack:
+        start_refusing_candidate(new_devnet, stack, "ahead of")
 
 
 @pytest.mark.usefixtures("peer_address")

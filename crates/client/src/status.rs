@@ -22,6 +22,9 @@ pub struct ValidatorStatus {
     pub wall_clock: Timestamp,
     /// How far the timestamp of its head is ahead of that clock.
     pub ledger_time_lead_ms: u64,
+    /// That clock plus its `ledger_time_offset_s`, or `wall_clock` if it reports none.
+    #[serde(skip)]
+    pub block_clock: Timestamp,
     /// An opaque value that differs between two processes that run one key, or 0 if it reports none.
     #[serde(skip)]
     pub directory_id: u64,
@@ -51,6 +54,7 @@ impl ValidatorStatus {
             ledger_bytes: message.ledger_bytes,
             wall_clock: Timestamp(message.wall_clock_ms),
             ledger_time_lead_ms: message.ledger_time_lead_ms,
+            block_clock: Timestamp(message.block_clock_ms.unwrap_or(message.wall_clock_ms)),
             directory_id: message.directory_id,
             commit_latency_counts: message.commit_latency_counts.clone(),
             core: message.try_into()?,

@@ -43,7 +43,7 @@ pub(crate) async fn submit_matches(
         if lag > MAX_LAG || !is_awaited() {
             continue;
         }
-        if let Err(error) = check_voting_preconditions(&submitter, &config, ledger_time).await {
+        if let Err(error) = check_voting_preconditions(&submitter, &config).await {
             if logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
                 logged_at = Some(Instant::now());
                 let cause = format!("{error:#}");

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_network::socket::bind_listener;
-use kiravale_types::Timestamp;
 use tokio::time::timeout;
 
 use crate::NodeConfig;
@@ -16,11 +15,10 @@ use crate::governance_submitter::GovernanceSubmitter;
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Fails with the cause for which the validator could not vote. `ledger_time` is that of the latest head.
+/// Fails with the cause for which the validator could not vote.
 pub(super) async fn check_voting_preconditions(
     submitter: &GovernanceSubmitter,
     config: &NodeConfig,
-    ledger_time: Timestamp,
 ) -> Result<()> {
     let (key, state) = (&submitter.key, submitter.api.get_chain_state());
     let member = (state.registry.get_members().iter())
@@ -32,29 +30,34 @@ pub(super) async fn check_voting_preconditions(
         member.validator.name
     );
     // The instance already listens on a configured address, and on that of a member of its set.
-    if let (None, None, Some(addresses)) =
-        (config.peer_listen_address, member.index, &member.validator.addresses)
-    {
-        let address = &addresses.peer_address;
-        bind_listener(address).await.with_context(|| {
-            format!(
-                "cannot listen on peer_address {address:?}; behind NAT, set peer_listen_address"
-            )
-        })?;
+    if let (None, Some(addresses)) = (member.index, &member.validator.addresses) {
+        // Both stay bound until the end of the loop, because they may conflict with each other.
+        let mut listeners = Vec::new();
+        for (name, configured, address) in [
+            ("peer", config.peer_listen_address, &addresses.peer_address),
+            ("api", config.api_listen_address, &addresses.api_address),
+        ] {
+            if configured.is_none() {
+                listeners.push(bind_listener(address).await.with_context(|| {
+                    format!(
+                        "cannot listen on {name}_address {address:?}; behind NAT, set \
+                         peer_listen_address and api_listen_address"
+                    )
+                })?);
+            }
+        }
     }
-    check_clock(submitter, ledger_time).await
+    check_clock(submitter).await
 }
 
 /// Returns the first result on which f + 1 validators agree, and succeeds if there is none.
-async fn check_clock(submitter: &GovernanceSubmitter, ledger_time: Timestamp) -> Result<()> {
+async fn check_clock(submitter: &GovernanceSubmitter) -> Result<()> {
     let (client, clock) = (&submitter.client, &submitter.api.get_context().clock);
     let compare_clock = |validator| async move {
-        let (client, start_time) = (client.select_validator(validator), clock.read_time().time);
+        let (client, start_time) = (client.select_validator(validator), clock.read_block_time());
         let status = timeout(QUERY_TIMEOUT, client.get_status()).await.ok()?.ok()?;
-        // A status lacks `ledger_time_offset_s`, but its lead shows whether that reaches `ledger_time`.
-        let min_block_time = Timestamp(ledger_time.0.saturating_sub(status.ledger_time_lead_ms));
-        let lag = min_block_time.max(status.wall_clock).duration_since(clock.read_block_time());
-        Some((lag, start_time.duration_since(status.wall_clock)))
+        let lag = status.block_clock.duration_since(clock.read_block_time());
+        Some((lag, start_time.duration_since(status.block_clock)))
     };
     let committee = client.get_consortium().get_committee();
     let mut queries: FuturesUnordered<_> = committee.iter_validators().map(compare_clock).collect();

@@ -214,6 +214,7 @@ impl Handlers {
             has_wrong_clock: status.has_wrong_clock,
             directory_id: self.context.directory_id,
             wall_clock_ms: self.context.clock.read_time().time.0,
+            block_clock_ms: Some(self.context.clock.read_block_time().0),
             ledger_time_lead_ms: self.get_ledger_time_lead().as_millis() as u64,
             commit_latency_counts: core.metrics.get_commit_latency_counts(),
             ..encode_status(&status, self.context.ledger.get_byte_count())
