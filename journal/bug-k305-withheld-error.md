@@ -11,7 +11,7 @@ A sequential program has no such earlier call, and `start_submission` is unchang
 
 **Test.** `no_call_passes_a_failed_record_whose_error_buffered_withholds`. `buffered_calls_that_retry_at_once_can_omit_a_failed_record` shows that the refusals end.
 
-**Cost.** A task that omits a failed record is refused until its earlier calls end. Each ordered `submit` takes two more locks.
+**Cost.** A task that omits a failed record is refused until its earlier calls end. K317 bounds those refusals. Each ordered `submit` takes two more locks.
 
 ## Still open
 

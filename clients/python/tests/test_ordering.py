@@ -661,6 +661,36 @@ def test_a_caller_may_omit_a_failed_record_that_it_started_in_a_new_task(
     asyncio.run(submit_records())
 
 
+@pytest.mark.parametrize("has_call_task", [False, True])
+def test_a_producer_gets_one_refusal_after_a_timeout_of_start_submission(
+    devnet: Devnet, has_call_task: bool
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(3)]
+    start_submission = start_in_new_task if has_call_task else AsyncClient.start_submission
+
+    async def submit_records() -> None:
+        signer, call_timeout = devnet.read_signer(), asyncio.timeout(None)
+
+        async def sign_message(message: bytes) -> bytes:
+            if records[0].request_id.bytes in message:
+                call_timeout.reschedule(0)
+                await asyncio.Event().wait()
+            return await signer.sign_message(message)
+
+        arguments = devnet.read_consortium(), Signer(signer.public_key, sign_message)
+        client = AsyncClient(*arguments, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            with pytest.raises(TimeoutError):
+                async with call_timeout:
+                    await start_submission(client, records[0])
+            with pytest.raises(PredecessorFailedError, match=str(records[0].request_id)):
+                await start_submission(client, records[1])
+            certificate = await start_consumer(await start_submission(client, records[2]))
+            assert certificate.entry.request.envelope.request_id == records[2].request_id
+
+    asyncio.run(submit_records())
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -132,8 +132,15 @@ impl Client {
     /// a quorum of validators neither can be proven, so callers should set their own timeout.
     pub async fn submit(&self, record: Record) -> Result<CommitCertificate, Error> {
         let is_ordered = self.get_identity().config.is_ordered;
-        let call = is_ordered.then(|| self.0.chains.active_calls.begin_call());
-        let submission = self.queue_record(record).await.unwrap_or_else(Submission::from);
+        let mut call = is_ordered.then(|| self.0.chains.active_calls.begin_call());
+        let mut submission = self.queue_record(record).await.unwrap_or_else(Submission::from);
+        if let Some(guard) = &call
+            && submission.peek_refusal().is_some()
+            && !self.0.chains.wait_for_earlier_calls(guard).await
+        {
+            // Suspended calls cannot withhold this error, so it releases the task at once.
+            call = None;
+        }
         let submission = Submission { call, ..submission };
         match submission.retried_record {
             // Retries of refused calls must leave the task's budget to the earlier calls.
@@ -145,7 +152,12 @@ impl Client {
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        let result = self.queue_record(record).await;
+        let mut result = self.queue_record(record).await;
+        let refusal = result.as_mut().ok().and_then(Submission::peek_refusal);
+        if let Some(receipt) = refusal.filter(|it| it.has_cancelled_call()) {
+            receipt.release_current_task();
+            return Err(Error::PredecessorFailed);
+        }
         result.or_else(|outcome| self.return_outcome(&None, outcome))
     }
 

@@ -41,6 +41,17 @@ impl Submission {
         (sender, Self { outcome, retried_record: None, _jobs: None, call: None })
     }
 
+    /// Returns the receipt of a call that has failed without a request of its own.
+    pub(crate) fn peek_refusal(&mut self) -> Option<ErrorReceipt> {
+        if self.retried_record.is_none() || self.outcome.is_empty() {
+            return None;
+        }
+        let outcome = self.outcome.try_recv().ok()?;
+        let receipt = outcome.receipt.clone();
+        self.outcome = Self::from(outcome).outcome;
+        receipt
+    }
+
     /// Marks the failure as observed, and leaves its `receipt` to the call that returns the error.
     pub(crate) async fn receive_failure(self) -> Outcome {
         let outcome = self.outcome.await.unwrap_or_else(|_| Err(Error::Closed).into());

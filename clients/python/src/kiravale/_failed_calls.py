@@ -32,6 +32,8 @@ class _FailedRecord:
     #: Its index in the order of records.
     rank: int
     is_retried: bool = False
+    #: Whether its call was cancelled before it returned a future.
+    is_cancelled: bool = False
     #: The tasks that list it. One that has received an error is no longer referenced.
     owners: WeakSet["_TaskFailures"] = field(default_factory=WeakSet, compare=False)
 
@@ -65,6 +67,21 @@ class FailedCalls:
     def add_refusal(self, task: object, request_id: UUID) -> None:
         self._insert_call(task, request_id, next(self._ranks))
 
+    def mark_cancelled(self, request_id: UUID) -> None:
+        if record := self._records.get(request_id):
+            record.is_cancelled = True
+
+    def has_cancelled_call(self, task: object) -> bool:
+        """Returns whether no future holds the error of the first failed record of `task`."""
+        record = self._find_first_record(task)
+        return record is not None and record.is_cancelled
+
+    def _find_first_record(self, task: object) -> _FailedRecord | None:
+        records = failures.records if (failures := self._tasks.get(task)) else []
+        while records and records[0].is_retried:
+            heappop(records)
+        return records[0] if records else None
+
     def _insert_call(self, task: object, request_id: UUID, rank: int) -> None:
         if request_id in self._recorded_ids:
             return
@@ -78,12 +95,9 @@ class FailedCalls:
     def admit_call(self, task: object, request_id: UUID) -> bool:
         """Returns `False` if `request_id` would pass a failed record of `task`."""
         record = self._records.get(request_id)
-        if (failures := self._tasks.get(task)) and request_id not in self._recorded_ids:
-            while failures.records and failures.records[0].is_retried:
-                heappop(failures.records)
-            rank = record.rank if record else math.inf
-            if failures.records and failures.records[0].rank < rank:
-                return False
+        first_record, rank = self._find_first_record(task), record.rank if record else math.inf
+        if first_record and first_record.rank < rank and request_id not in self._recorded_ids:
+            return False
         if record:
             self._records.pop(request_id).is_retried = True
             self._retries[request_id] = record.owners

@@ -132,7 +132,10 @@ class Chain:
         return records, self._next_failure
 
     async def add_submission(self, submission: Submission) -> None:
-        """Returns once its record is signed. It raises only that record's own error."""
+        """Returns once its record is signed. It raises only that record's own error.
+
+        That includes a refusal for a cancelled call of its task, whose error no future holds.
+        """
         request_id, failure = submission.record.request_id, self._last_failure
         if entry := self._entries.get(request_id):
             entry.submissions = [it for it in entry.submissions if not it.done()] + [submission]
@@ -143,6 +146,8 @@ class Chain:
             # A caller that retries at once must not starve the task that observes the failure.
             await asyncio.sleep(0)
             failure.refuse_submission(submission)
+            if self._failed_calls.has_cancelled_call(submission.task):
+                await submission
             return
         entry = self._push_entry(submission)
         try:
@@ -150,6 +155,7 @@ class Chain:
         except asyncio.CancelledError:
             submission.cancel()
             self._complete_entry(entry, PredecessorFailedError(f"{request_id} was cancelled"))
+            self._failed_calls.mark_cancelled(request_id)
             raise
         except Exception as error:
             if self._is_pending(entry):

@@ -33,6 +33,13 @@ impl ActiveCalls {
 }
 
 impl CallGuard {
+    /// Returns the number of the task's earlier calls, or `None` if they hold no error.
+    pub(super) fn count_withholding_calls(&self) -> Option<usize> {
+        let tasks = self.active_calls.0.lock();
+        let earlier_calls = tasks.get(&self.task)?.range(..self.number);
+        earlier_calls.clone().any(|(_, held)| held.is_some()).then(|| earlier_calls.count())
+    }
+
     /// Takes `receipt` if the current task began the call, and applies it after all earlier calls.
     pub fn defer_receipt(&mut self, receipt: &mut Option<ErrorReceipt>) {
         self.receipt = receipt.take_if(|_| self.task == TaskId::get_current());

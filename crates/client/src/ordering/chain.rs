@@ -168,6 +168,15 @@ impl Chain {
         Some(callers)
     }
 
+    /// Returns a receiver for the outcome of the last pending entry up to `max_number`.
+    pub fn watch_last_entry(&mut self, max_number: u64) -> Option<oneshot::Receiver<Outcome>> {
+        let (_, Entry { callers, .. }) = self.entries.range_mut(..=max_number).next_back()?;
+        let (sender, receiver) = oneshot::channel();
+        callers.retain(|caller| !caller.is_closed());
+        callers.push(sender);
+        Some(receiver)
+    }
+
     pub fn push_entry(
         &mut self,
         number: u64,
@@ -262,6 +271,10 @@ impl Chain {
         let calls =
             failed_entries.flat_map(|it| it.tasks.iter().map(|&task| (task, it.request_id)));
         self.failed_calls.lock().add_failure(calls);
+        // Only the guard of a cancelled call completes an entry with this error.
+        if matches!(result, Err(Error::PredecessorFailed)) {
+            self.failed_calls.lock().mark_cancelled(entry.tasks[0], request_id);
+        }
         self.failure = Some(Failure {
             request_id,
             is_observed: Arc::default(),

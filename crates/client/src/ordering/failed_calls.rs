@@ -38,6 +38,8 @@ struct TaskFailures {
     request_ids: BTreeMap<i64, RequestId>,
     /// The failed ids with a pending retry. It is not empty if `request_ids` is.
     retried_ids: HashSet<RequestId>,
+    /// The rank of its last call that was cancelled before it returned a `Submission`.
+    cancelled_rank: Option<i64>,
     /// That of the task's last failed call.
     generation: u64,
 }
@@ -84,6 +86,11 @@ impl FailedCalls {
     pub fn add_refusal(&mut self, task: TaskId, request_id: RequestId) {
         self.rank_count += 1;
         self.insert_call(task, request_id, self.rank_count);
+    }
+
+    pub fn mark_cancelled(&mut self, task: TaskId, request_id: RequestId) {
+        let rank = self.ranks.get(&request_id).map(|&(rank, _)| rank);
+        self.tasks.entry(task).and_modify(|it| it.cancelled_rank = rank.or(it.cancelled_rank));
     }
 
     fn insert_call(&mut self, task: TaskId, request_id: RequestId, rank: i64) {
@@ -138,6 +145,13 @@ impl FailedCalls {
 impl ErrorReceipt {
     pub(super) fn new(failed_calls: &Arc<Mutex<FailedCalls>>) -> Self {
         Self { failed_calls: failed_calls.clone(), generation: failed_calls.lock().generation }
+    }
+
+    /// Returns whether no `Submission` holds the error of the current task's first failed record.
+    pub fn has_cancelled_call(&self) -> bool {
+        self.failed_calls.lock().tasks.get(&TaskId::get_current()).is_some_and(|it| {
+            it.request_ids.keys().next().is_some_and(|&rank| Some(rank) == it.cancelled_rank)
+        })
     }
 
     /// Forgets the failed calls of the current task, unless one is later than this error.

@@ -13,7 +13,8 @@ use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId, 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
 
 use self::active_calls::ActiveCalls;
 pub(crate) use self::active_calls::CallGuard;
@@ -34,6 +35,9 @@ const MAX_SIGNING_COUNT: usize = 16;
 
 /// The trade id of a file's rows, or `None` for the records of an ordered client.
 pub(crate) type ChainKey = Option<Arc<str>>;
+
+/// Calls whose outcomes are ready count as suspended if none of them returns within this time.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// For each chain, the ids to look up.
 type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
@@ -101,6 +105,27 @@ impl Chains {
         let number = state.last_number;
         chain.push_entry(number, request_id, row, caller);
         Some(self.build_guard(key, number, Error::PredecessorFailed))
+    }
+
+    /// Delays a refused `call` while earlier calls of its task hold an error. Otherwise the task
+    /// could consume its whole input as refusals. Returns `false` if those calls are suspended:
+    /// their outcomes are ready, and the task polls `call` but not them.
+    pub async fn wait_for_earlier_calls(&self, call: &CallGuard) -> bool {
+        let max_number = self.state.lock().last_number;
+        let watch_entry = || self.state.lock().chains.get_mut(&None)?.watch_last_entry(max_number);
+        while let Some(call_count) = call.count_withholding_calls() {
+            if let Some(outcome) = watch_entry() {
+                let _ = outcome.await;
+                continue;
+            }
+            let _ = self.runtime.spawn(async { sleep(SUSPENSION_TIMEOUT).await }).await;
+            // A combinator polls the woken calls before it polls this one again.
+            yield_now().await;
+            if call.count_withholding_calls() == Some(call_count) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Notes that a call returns the error of `outcome` itself.

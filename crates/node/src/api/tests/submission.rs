@@ -264,15 +264,39 @@ async fn no_call_passes_a_failed_record_whose_error_buffered_withholds() {
     let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let invalid_record = Record::new(EntryKind::PaymentRelease, "x".repeat(1000), "");
     // These are the polls of `buffered`, which yields the outcome of `earlier_call` first.
-    let mut earlier_call = Box::pin(client.submit(build_record(0)));
+    let record = build_record(0);
+    let mut earlier_call = Box::pin(client.submit(record.clone()));
     assert!(futures::poll!(&mut earlier_call).is_pending());
     wait_for(client.submit(invalid_record)).await.unwrap_err();
-    for index in [1, 2] {
-        let outcome = wait_for(client.submit(build_record(index))).await;
+    // A second call for the same id shows that the outcome of `earlier_call` is ready.
+    wait_for(client.submit(record)).await.unwrap();
+    let mut later_calls = join_all([1, 2].map(|index| client.submit(build_record(index))));
+    assert!(futures::poll!(&mut later_calls).is_pending());
+    wait_for(earlier_call).await.unwrap();
+    for outcome in wait_for(later_calls).await {
         assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
     }
-    wait_for(earlier_call).await.unwrap();
     assert_eq!(wait_for(client.submit(build_record(3))).await.unwrap().entry.position, Position(1));
+}
+
+#[tokio::test]
+async fn an_earlier_call_causes_at_most_one_refusal_of_a_loop_that_reads_its_errors() {
+    for is_suspended in [false, true] {
+        let cluster = Cluster::start().await;
+        let config = ClientConfig { is_ordered: true, ..build_config() };
+        let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+        let invalid_record = Record::new(EntryKind::PaymentRelease, "x".repeat(1000), "");
+        let mut earlier_call = Box::pin(client.submit(build_record(0)));
+        assert!(futures::poll!(&mut earlier_call).is_pending());
+        wait_for(client.submit(invalid_record)).await.unwrap_err();
+        let later_calls = async {
+            let outcome = client.submit(build_record(1)).await;
+            assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+            assert_eq!(client.submit(build_record(2)).await.unwrap().entry.position, Position(1));
+        };
+        let polled_calls = join_all((!is_suspended).then_some(&mut earlier_call));
+        wait_for(futures::future::join(later_calls, polled_calls)).await;
+    }
 }
 
 #[tokio::test]
@@ -310,6 +334,23 @@ impl Signer for BlockingSigner {
         let is_blocked = message.windows(size_of::<RequestId>()).any(|it| it == self.blocked_id.0);
         if is_blocked { Box::pin(pending()) } else { self.key.sign_message(message) }
     }
+}
+
+#[tokio::test]
+async fn a_producer_gets_one_refusal_after_it_has_cancelled_start_submission() {
+    let cluster = Cluster::start().await;
+    let (key, record) = (cluster.fixture.client_keys[0].clone(), build_record(0));
+    let signer = Arc::new(BlockingSigner { key, blocked_id: record.request_id });
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    let client = Client::new(cluster.consortium.clone(), signer, config).unwrap();
+    assert!(client.start_submission(record).now_or_never().is_none());
+    let other_client = client.clone();
+    let other_task = tokio::spawn(async move { other_client.submit(build_record(1)).await });
+    wait_for(other_task).await.unwrap().unwrap_err();
+    let result = wait_for(client.start_submission(build_record(2))).await;
+    assert!(matches!(result, Err(Error::PredecessorFailed)));
+    let submission = wait_for(client.start_submission(build_record(3))).await.unwrap();
+    assert_eq!(wait_for(submission).await.unwrap().entry.position, Position(0));
 }
 
 #[tokio::test]
