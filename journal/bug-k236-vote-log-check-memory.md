@@ -31,3 +31,5 @@ A key rotation, a conversion from version 1, a start without a ledger and a reco
 untraced, and has no test; it may be the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
 Two runs with a sampling allocator did not reproduce it, on a machine too busy to carry the load. With 31 and with 10 validators the largest heaps
 were 155 and 170 MiB, and the slow validators' were no larger than the others'. The RSS was about twice the heap.
+On an idle machine, RSS samples of three runs show that only the validator with the slow disk exceeds 1 GB. It grows by about 25 MB/s, levels off near
+1.1 GB, and falls to 0.6 GB after the fault. No other exceeded 0.8 GB.

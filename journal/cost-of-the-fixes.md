@@ -64,3 +64,16 @@ other two runs, the p50 before the fault is 10 to 46% higher; the cause was not 
 | Largest RSS, MB | 460, 419, 449 | 456, 484, 497 |
 
 All six passed with no switch. Only the median RSS differs by more than the runs do: it is 8% higher.
+
+`slow_validator` ran again with the fixes up to e03c766:
+
+| | bf8be8d | e03c766 |
+|---|---|---|
+| Largest RSS, MB | 1,115, 1,989, 2,366 | 1,143, 1,128, 1,180 |
+| p50 before the fault, ms | 2,150, 555, 577 | 570, 597, 695 |
+| p99 after it, ms | 42,143, 2,600, 3,274 | 3,657, 2,679, 12,314 |
+| Validators' cores after it | 27.1, 26.8, 26.8 | 26.7, 26.7, 26.7 |
+| Longest commit gap, s | 1.59, 0.50, 0.57 | 0.51, 0.83, 0.81 |
+
+All six passed, and left optimistic mode once, for the slow disk. Two runs of bf8be8d returned to it 13 to 14 s after the load. The other four
+ended before a return, so they do not show whether that now takes longer.
