@@ -11,11 +11,11 @@ range kept the sources of its start, so each could cost a timeout of 2 s.
 **Fix.** A validator that does not vote downloads at once. A peer that has missed a heartbeat is no source while f + 1 others remain, and
 each request for a chunk uses the current sources. Sorting the late peers last, without that last change, left 4 of 10 restarts at about 6 s.
 
-The second case then still took a median of 4.8 s, and 4.4 s before K9's fix. So a starting validator that the quorum needs also fetches a gap of up to
-128 blocks, for 300 ms and three round trips.
+The second case then still took a median of 4.8 s, and 4.4 s before K9's fix. That part stays open. We let a starting validator that the quorum needs
+also fetch a gap of up to 128 blocks, which gave a median of 4.0 s in 12 restarts. We undid that, because it doubled the time on a slow downlink (K318).
 
-**Test.** `start_fetches_a_short_gap_briefly_if_the_quorum_needs_it`. `download_of_a_start_begins_at_once_and_drops_a_silent_source` covers the first two changes. With real processes on a busy machine, the first case took
-0.7 to 3.9 s in 13 of 15 restarts, and 5.0 and 5.8 s in the others, which we did not trace. Ten later ones took at most 2.1 s. With the fetches, the second case has a median of
-4.0 s in 12 restarts, and a maximum of 5.1 s. Before K9's fix, 2 of 8 exceeded 5 s.
+**Test.** `download_of_a_start_begins_at_once_and_drops_a_silent_source` covers the first two changes. With real processes on a busy machine, the first case took
+0.7 to 3.9 s in 13 of 15 restarts, and 5.0 and 5.8 s in the others, which we did not trace. Ten later ones took at most 2.1 s. The second took
+4.5 to 4.9 s in four restarts. Before K9's fix, 2 of 8 exceeded 5 s.
 
-**Cost.** Those fetches duplicate a part of the download.
+**Cost.** None known.

@@ -25,8 +25,6 @@ pub(crate) struct CatchUp {
     continues_until: Duration,
     /// The validators whose heartbeat has ever arrived, and this one.
     heard_count: usize,
-    /// When this validator first found that it was behind, and that the quorum needed it.
-    needed_at: Option<Duration>,
 }
 
 impl CatchUp {
@@ -40,15 +38,6 @@ impl CatchUp {
 
     pub fn is_active(&self) -> bool {
         self.is_active
-    }
-
-    /// Returns whether commits wait for this validator's start. Fetches close a short gap in fewer round
-    /// trips than a new TCP connection. It holds only for that long, because they can fill a slow link.
-    fn is_start_urgent(&mut self, env: &mut Environment) -> bool {
-        let voters = env.peers.get_alive().iter().filter(|&peer| env.peers.is_voting(peer));
-        let duration = LIVE_PATH_TIMEOUT + 3 * env.timing.quorum_round_trip;
-        voters.count() == env.get_committee().get_quorum()
-            && !env.is_due(*self.needed_at.get_or_insert(env.get_time()) + duration)
     }
 
     pub fn poll(&mut self, env: &mut Environment, height: Height, is_voting: bool) {
@@ -92,11 +81,7 @@ impl CatchUp {
         if std::mem::replace(&mut self.heard_count, heard_count) < heard_count {
             env.fetcher.restart_pause(env.get_time());
         }
-        let is_fetching = !is_voting
-            && (1..=SUBSCRIBED_BLOCK_COUNT).contains(&missing_count)
-            && self.is_start_urgent(env);
-        let is_paused = (has_honest_source || is_connecting) && !is_fetching;
-        env.fetcher.set_downloading(is_paused, env.get_time());
+        env.fetcher.set_downloading(has_honest_source || is_connecting, env.get_time());
         env.fetcher.are_blocks_paused = missing_count > MAX_DEPTH;
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
             let mut sources =
