@@ -9,7 +9,7 @@ use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 
 use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::{compute_median, select_lowest};
-pub(crate) use self::timing::Timing;
+pub(crate) use self::timing::{Timing, is_round_trip_slow};
 use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
 use crate::{Config, FlowReport, Heartbeat, Parameters};
 

@@ -143,6 +143,12 @@ impl Peers {
         let reports = heartbeats.map(|it| Duration::from_micros(it.quorum_round_trip_us.into()));
         select_lowest(round_trips, self.quorum)
             .zip(select_lowest(reports, self.quorum - 1))
-            .is_some_and(|(round_trip, common)| round_trip > common * 3 / 2 + PROCESSING_MARGIN)
+            .is_some_and(|(round_trip, common)| is_round_trip_slow(round_trip, common))
     }
+}
+
+/// A1, S5: returns whether a sequencer with `round_trip` would be slower than BFT mode, in which a quorum
+/// has `common_round_trip`.
+pub(crate) fn is_round_trip_slow(round_trip: Duration, common_round_trip: Duration) -> bool {
+    round_trip > common_round_trip * 3 / 2 + PROCESSING_MARGIN
 }

@@ -1,9 +1,13 @@
 //! S5: the sequencer with the lowest predicted latency.
 
+use std::time::Duration;
+
 use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
 
-/// Chooses among the validators with the fewest convictions, then the fewest recent aborts.
-/// `matches` holds one statement per candidate,
+use crate::peers::{is_round_trip_slow, select_lowest};
+
+/// Chooses among the validators with the fewest convictions, then without slow links, then with the
+/// fewest recent aborts. `matches` holds one statement per candidate,
 /// in order, each with one round trip per validator.
 pub(super) fn choose_sequencer(
     committee: &Committee,
@@ -12,16 +16,34 @@ pub(super) fn choose_sequencer(
 ) -> ValidatorIndex {
     let size = matches.len();
     let round_trips = LedgerMatch::combine_round_trips(matches);
+    let has_slow_links =
+        find_slow_candidates(&round_trips, committee.get_quorum(), committee.get_fault_limit());
     let get_rank = |&candidate: &usize| {
         let record = &parent.validators[matches[candidate].signer.as_usize()];
         let latency = predict_latency(&round_trips, candidate, committee.get_quorum());
         (
             record.conduct.conviction_count,
+            has_slow_links[candidate],
             record.abort_backoff.get_level(parent.header.timestamp),
             latency,
         )
     };
     matches[(0..size).min_by_key(get_rank).expect("a seal has a quorum of statements")].signer
+}
+
+/// Returns, per candidate, whether A1 would replace it for slow links even if any f of them were fast.
+/// False reports lengthen at most f links of an honest candidate, so they cannot exclude a fast one.
+fn find_slow_candidates(round_trips: &[Vec<u32>], quorum: usize, fault_limit: usize) -> Vec<bool> {
+    let select_round_trips = |rank| {
+        round_trips.iter().map(move |links| {
+            let round_trip_ms = select_lowest(links.iter().copied(), rank).unwrap_or_default();
+            Duration::from_millis(round_trip_ms.into())
+        })
+    };
+    let common = select_lowest(select_round_trips(quorum), quorum - 1);
+    select_round_trips(quorum - fault_limit)
+        .map(|round_trip| common.is_some_and(|common| is_round_trip_slow(round_trip, common)))
+        .collect()
 }
 
 /// Returns the sum of the `quorum` lowest commit latencies (O3) over all ingress validators, in
@@ -46,4 +68,26 @@ fn compute_arrival_times(round_trips: &[Vec<u32>], send_times: &[u32], count: us
         *arrivals.select_nth_unstable(count - 1).1
     };
     round_trips.iter().map(compute_arrival).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::find_slow_candidates;
+
+    /// Of seven validators, 0 and 1 lengthen any subset of their links, and 6 is distant.
+    #[test]
+    fn false_reports_exclude_no_honest_candidate_with_fast_links() {
+        for link_mask in 0..1_u32 << 14 {
+            let get_round_trip = |from: usize, to: usize| {
+                let (low, high) = (from.min(to), from.max(to));
+                let is_lengthened = low < 2 && link_mask >> (7 * low + high) & 1 == 1;
+                u32::from(low != high) * if is_lengthened || high == 6 { 200 } else { 10 }
+            };
+            let round_trips: Vec<Vec<_>> =
+                (0..7).map(|from| (0..7).map(|to| get_round_trip(from, to)).collect()).collect();
+            let has_slow_links = find_slow_candidates(&round_trips, 5, 2);
+            assert_eq!(has_slow_links[2..6], [false; 4], "link_mask is {link_mask:#b}");
+            assert!(has_slow_links[6] || link_mask != 0);
+        }
+    }
 }

@@ -84,3 +84,24 @@ fn slow_links_abort_once_and_only_at_the_sequencer() {
         });
     }
 }
+
+/// S5: after the restarts, only the distant validator has caused no abort.
+#[test]
+fn rolling_restart_elects_no_sequencer_with_slow_links() {
+    for (round_trip_ms, is_election_expected) in [(200, false), (60, true)] {
+        run_optimistic(|script| {
+            let [distant, near @ ..] = script.assign_roles();
+            set_round_trip(script, &[distant], Duration::from_millis(round_trip_ms));
+            script.set_request_rate(5.0);
+            for node in near {
+                script.restart_after_power_loss(&[node], Duration::from_secs(4))?;
+                script.wait_for_optimistic_mode()?;
+            }
+            let status = script.read_status(distant);
+            script.run_for(Duration::from_secs(10))?;
+            assert_eq!(script.read_status(distant).epoch, status.epoch);
+            assert_eq!(status.leader.unwrap().as_usize() == distant, is_election_expected);
+            script.drain_clients()
+        });
+    }
+}
