@@ -661,6 +661,47 @@ def test_a_caller_may_omit_a_failed_record_that_it_started_in_a_new_task(
     asyncio.run(submit_records())
 
 
+@pytest.mark.parametrize("refused_index", [1, 2])
+@pytest.mark.parametrize("is_first_call_cancelled", [False, True])
+def test_a_cancelled_call_lets_no_record_pass_the_refused_records_of_a_producer(
+    devnet: Devnet, refused_index: int, is_first_call_cancelled: bool
+) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(4)]
+
+    async def submit_records() -> None:
+        signer, signing_started = devnet.read_signer(), asyncio.Event()
+        first_signature = asyncio.Future[bytes]()
+
+        async def sign_message(message: bytes) -> bytes:
+            if signing_started.is_set():
+                return await signer.sign_message(message)
+            signing_started.set()
+            return await first_signature
+
+        arguments = devnet.read_consortium(), Signer(signer.public_key, sign_message)
+        client = AsyncClient(*arguments, ClientConfig(is_ordered=True))
+        async with client, asyncio.timeout(TIMEOUT_S):
+            first_call = asyncio.create_task(client.submit(records[0]))
+            await signing_started.wait()
+            consumer = start_consumer(await client.start_submission(records[0]))
+            with pytest.raises(TimeoutError):
+                async with asyncio.timeout(0):
+                    await client.start_submission(records[1])
+            if is_first_call_cancelled:
+                first_call.cancel()
+            else:
+                first_signature.set_exception(OSError("the signer is unavailable"))
+            await asyncio.gather(first_call, consumer, return_exceptions=True)
+            await client.start_submission(records[refused_index])
+            await asyncio.create_task(client.submit(records[0]))
+            # An error of `start_submission` itself would release this task.
+            submission = await client.start_submission(records[3])
+            with pytest.raises(PredecessorFailedError):
+                await submission
+
+    asyncio.run(submit_records())
+
+
 @pytest.mark.parametrize("has_call_task", [False, True])
 def test_a_producer_gets_one_refusal_after_a_timeout_of_start_submission(
     devnet: Devnet, has_call_task: bool

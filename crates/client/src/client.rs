@@ -152,11 +152,14 @@ impl Client {
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
+        let request_id = record.request_id;
         let mut result = self.queue_record(record).await;
-        let refusal = result.as_mut().ok().and_then(Submission::peek_refusal);
-        if let Some(receipt) = refusal.filter(|it| it.has_cancelled_call()) {
-            receipt.release_current_task();
-            return Err(Error::PredecessorFailed);
+        if let Some(receipt) = result.as_mut().ok().and_then(Submission::peek_refusal) {
+            if receipt.has_cancelled_call() {
+                receipt.release_current_task();
+                return Err(Error::PredecessorFailed);
+            }
+            receipt.mark_future_returned(request_id);
         }
         result.or_else(|outcome| self.return_outcome(&None, outcome))
     }

@@ -32,8 +32,8 @@ class _FailedRecord:
     #: Its index in the order of records.
     rank: int
     is_retried: bool = False
-    #: Whether its call was cancelled before it returned a future.
-    is_cancelled: bool = False
+    #: Whether a refused call for its id has returned a future.
+    has_future: bool = False
     #: The tasks that list it. One that has received an error is no longer referenced.
     owners: WeakSet["_TaskFailures"] = field(default_factory=WeakSet, compare=False)
 
@@ -42,6 +42,8 @@ class _FailedRecord:
 class _TaskFailures:
     #: A heap.
     records: list[_FailedRecord] = field(default_factory=list)
+    #: The ranks of the task's calls that were cancelled before they returned a future.
+    cancelled_ranks: set[int] = field(default_factory=set)
     #: That of the task's last failed call.
     generation: int = 0
 
@@ -67,14 +69,23 @@ class FailedCalls:
     def add_refusal(self, task: object, request_id: UUID) -> None:
         self._insert_call(task, request_id, next(self._ranks))
 
-    def mark_cancelled(self, request_id: UUID) -> None:
+    def mark_cancelled(self, task: object, request_id: UUID) -> None:
+        if (record := self._records.get(request_id)) and (failures := self._tasks.get(task)):
+            failures.cancelled_ranks.add(record.rank)
+
+    def mark_future_returned(self, request_id: UUID) -> None:
         if record := self._records.get(request_id):
-            record.is_cancelled = True
+            record.has_future = True
 
     def has_cancelled_call(self, task: object) -> bool:
-        """Returns whether no future holds the error of the first failed record of `task`."""
+        """Returns whether the first failed record of `task` is its own cancelled call.
+
+        It is `False` while a refused record has a future, whose reader may still repeat it.
+        """
         record = self._find_first_record(task)
-        return record is not None and record.is_cancelled
+        if record is None or record.rank not in self._tasks[task].cancelled_ranks:
+            return False
+        return not any(it.has_future and not it.is_retried for it in self._tasks[task].records)
 
     def _find_first_record(self, task: object) -> _FailedRecord | None:
         records = failures.records if (failures := self._tasks.get(task)) else []

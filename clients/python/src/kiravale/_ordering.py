@@ -148,6 +148,7 @@ class Chain:
             failure.refuse_submission(submission)
             if self._failed_calls.has_cancelled_call(submission.task):
                 await submission
+            self._failed_calls.mark_future_returned(request_id)
             return
         entry = self._push_entry(submission)
         try:
@@ -155,7 +156,7 @@ class Chain:
         except asyncio.CancelledError:
             submission.cancel()
             self._complete_entry(entry, PredecessorFailedError(f"{request_id} was cancelled"))
-            self._failed_calls.mark_cancelled(request_id)
+            self._failed_calls.mark_cancelled(submission.task, request_id)
             raise
         except Exception as error:
             if self._is_pending(entry):

@@ -40,6 +40,8 @@ struct TaskFailures {
     retried_ids: HashSet<RequestId>,
     /// The rank of its last call that was cancelled before it returned a `Submission`.
     cancelled_rank: Option<i64>,
+    /// Those of `request_ids` for which a refused call has returned a `Submission`.
+    ids_with_future: HashSet<RequestId>,
     /// That of the task's last failed call.
     generation: u64,
 }
@@ -116,6 +118,7 @@ impl FailedCalls {
             for task in &owners {
                 let failures = self.tasks.get_mut(task).expect("`ranks` names only listed tasks");
                 failures.request_ids.remove(&rank);
+                failures.ids_with_future.remove(&request_id);
                 failures.retried_ids.insert(request_id);
             }
             self.retries.insert(request_id, owners);
@@ -147,11 +150,24 @@ impl ErrorReceipt {
         Self { failed_calls: failed_calls.clone(), generation: failed_calls.lock().generation }
     }
 
-    /// Returns whether no `Submission` holds the error of the current task's first failed record.
+    /// Returns whether the current task's first failed record is its own cancelled call. It is
+    /// `false` while a refused record has a `Submission`, whose reader may still repeat it.
     pub fn has_cancelled_call(&self) -> bool {
         self.failed_calls.lock().tasks.get(&TaskId::get_current()).is_some_and(|it| {
             it.request_ids.keys().next().is_some_and(|&rank| Some(rank) == it.cancelled_rank)
+                && it.ids_with_future.is_empty()
         })
+    }
+
+    /// Notes that the current task's refused call for `request_id` returns a `Submission`.
+    pub fn mark_future_returned(&self, request_id: RequestId) {
+        let FailedCalls { ranks, tasks, .. } = &mut *self.failed_calls.lock();
+        let task = TaskId::get_current();
+        if ranks.get(&request_id).is_some_and(|(_, owners)| owners.contains(&task))
+            && let Some(failures) = tasks.get_mut(&task)
+        {
+            failures.ids_with_future.insert(request_id);
+        }
     }
 
     /// Forgets the failed calls of the current task, unless one is later than this error.

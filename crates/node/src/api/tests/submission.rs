@@ -354,6 +354,56 @@ async fn a_producer_gets_one_refusal_after_it_has_cancelled_start_submission() {
 }
 
 #[tokio::test]
+async fn a_cancelled_call_lets_no_record_pass_the_refused_records_of_its_task() {
+    for refused_index in [1, 2] {
+        let cluster = Cluster::start().await;
+        let (key, records) = (cluster.fixture.client_keys[0].clone(), [0, 1, 2].map(build_record));
+        let signer = Arc::new(BlockingSigner { key, blocked_id: records[0].request_id });
+        let config = ClientConfig { is_ordered: true, max_pending_requests: 1, ..build_config() };
+        let client = Client::new(cluster.consortium.clone(), signer, config).unwrap();
+        let start_record = |index: usize| client.start_submission(records[index].clone());
+        let spawn_blocked_call = async || {
+            let (client, record) = (client.clone(), records[0].clone());
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let task = tokio::spawn(async move {
+                futures::future::join(client.submit(record), async { sender.send(()) }).await
+            });
+            receiver.await.unwrap();
+            task.abort_handle()
+        };
+        let blocked_task = spawn_blocked_call().await;
+        let first_submission = start_record(0).await.unwrap();
+        assert!(start_record(1).now_or_never().is_none());
+        blocked_task.abort();
+        wait_for(tokio::spawn(first_submission)).await.unwrap().unwrap_err();
+        let _refused_submission = start_record(refused_index).await.unwrap();
+        let _retry_task = spawn_blocked_call().await;
+        let result = wait_for(client.start_submission(build_record(3))).await;
+        let submission = result.expect("an error of `start_submission` releases the task");
+        assert!(matches!(wait_for(submission).await, Err(Error::PredecessorFailed)));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the repeated call passed the expired record")]
+async fn a_repeated_start_submission_does_not_pass_an_expired_record() {
+    let cluster = Cluster::start().await;
+    let request_lifetime = Duration::from_secs(2);
+    let config = ClientConfig { is_ordered: true, request_lifetime, ..build_config() };
+    let config = ClientConfig { max_pending_requests: 1, ..config };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    cluster.validators.iter().for_each(|it| *it.behavior.lock() = LaneBehavior::Drop);
+    let (first, record) =
+        (client.start_submission(build_record(0)).await.unwrap(), build_record(1));
+    drop(wait_for(client.start_submission(record.clone())).await);
+    assert!(matches!(wait_for(tokio::spawn(first)).await.unwrap(), Err(Error::Expired)));
+    // The validators drop every request, so an admitted call expires.
+    let outcome = wait_for(async { client.start_submission(record).await?.await }).await;
+    assert!(!matches!(outcome, Err(Error::Expired)), "the repeated call passed the expired record");
+    assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn the_waiting_rows_of_one_trade_delay_no_other_trade() {
     let cluster = Cluster::start().await;
     let build_row = |trade_id| Record::new(EntryKind::PaymentRelease, trade_id, "");
