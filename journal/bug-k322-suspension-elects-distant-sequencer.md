@@ -1,0 +1,14 @@
+# K322: beside a suspended validator, a distant sequencer is elected and replaced (open)
+
+**Found by.** The model-made test of the fix of K319.
+
+**Symptom.** With a near validator suspended but running, a distant sequencer was aborted 3 s after its election.
+Commits continued. bf8be8d keeps that sequencer, and does not switch.
+
+**Cause.** The election omits suspended validators from a quorum's round trip, and the complaint of K293 counts them.
+
+**Fix.** Not attempted.
+
+**Test.** None yet.
+
+**Cost.** K293's fix causes these switches.
