@@ -9,6 +9,6 @@ Commits continued. bf8be8d keeps that sequencer, and does not switch.
 
 **Fix.** Not attempted.
 
-**Test.** None yet.
+**Test.** `sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced` is expected to fail.
 
 **Cost.** K293's fix causes these switches.

@@ -105,3 +105,23 @@ fn rolling_restart_elects_no_sequencer_with_slow_links() {
         });
     }
 }
+
+/// S5 omits a suspended validator from a quorum's round trip, and A1 counts it.
+#[test]
+#[should_panic(expected = "the elected sequencer was replaced")]
+fn sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced() {
+    run_optimistic(|script| {
+        let [distant, suspended, a, b] = script.assign_roles();
+        set_round_trip(script, &[distant], Duration::from_millis(200));
+        script.set_request_rate(5.0);
+        crate::suspended_rejoin::suspend_validator(script, suspended, &[distant, a, b])?;
+        for node in [a, b] {
+            script.restart_after_power_loss(&[node], Duration::from_secs(4))?;
+            script.wait_for_optimistic_mode()?;
+        }
+        let epoch = script.read_status(distant).epoch;
+        script.run_for(Duration::from_secs(10))?;
+        assert_eq!(script.read_status(distant).epoch, epoch, "the elected sequencer was replaced");
+        script.drain_clients()
+    });
+}

@@ -10,7 +10,7 @@ use kiravale_types::{ValidatorIndex, VoteKind};
 use crate::governance::pass_action;
 use crate::script::{Outcome, Script, run_optimistic};
 
-fn suspend_validator(script: &mut Script, node: NodeId, peers: &[NodeId]) -> Outcome {
+pub fn suspend_validator(script: &mut Script, node: NodeId, peers: &[NodeId]) -> Outcome {
     let member = script.get_member_name(node);
     pass_action(script, GovernanceAction::SuspendValidator { member }, peers)?;
     script.wait_until("an optimistic epoch ignores the validator", |script| {
