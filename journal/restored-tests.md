@@ -1,6 +1,6 @@
 # Tests that had been loosened
 
-Two model-made reviews listed tests whose limits, workloads or assertions had been weakened. None of these restorations changed the product.
+Model-made reviews listed tests whose limits, workloads or assertions had been weakened. None of these restorations changed the product.
 
 ## Restored, and passing
 
@@ -15,6 +15,10 @@ Two model-made reviews listed tests whose limits, workloads or assertions had be
 | A higher mark excused any vote without a durable record | It excuses only a vote that this disk had synced earlier. No mutant tells the two rules apart |
 | `Trade.submit_file` did not read `new_count` | It does |
 | `match_from_before_its_signers_rejoin_permits_no_seal` forged `can_seal` in every role | Only for the leader |
+| Three tests of concurrent files had a timeout of 120 s | The default of 30 s. They passed 25 runs on two saturated cores |
+| `test_a_quorum_replaces_a_key_whose_thief_copies_the_proof` did not compare the published proof with the thief's | It does |
+| No test had `audit verify` refuse a truncated ledger that was synced, or that no reboot followed | `verify_refuses_a_truncation_that_no_power_loss_explains` |
+| The checkers' two tests of proofs of expiry were deleted with that exemption | `counts_no_expiry_proof_as_progress` and `test_expiry_proof_is_no_progress` expect a commit gap in the same histories |
 
 ## Replaced, because the old test was wrong
 

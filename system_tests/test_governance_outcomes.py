@@ -33,6 +33,7 @@ def test_a_quorum_replaces_a_key_whose_thief_copies_the_proof(new_devnet: Devnet
     assert "--role governance" in error
     arguments = build_arguments("--role", "governance")
     outcome = devnet.run_json_command(*build_command(devnet, 0, "replace-key", *arguments))
+    assert outcome["key"]["proof"] in arguments
     error = devnet.run_failing_command(*build_command(devnet, 3, "register-client", *arguments))
     assert "proof of possession" in error
     for approver in [1, 2]:

@@ -238,7 +238,7 @@ def test_each_row_is_new_in_exactly_one_of_several_concurrent_runs(trade: Trade)
     def list_new_lines(run_index: int) -> list[int]:
         results_path = trade.devnet.working_directory / f"{trade.id}-{run_index}"
         options = ["--file", path, "--matching-rows=existing", f"--results-output={results_path}"]
-        summary = trade.devnet.run_json_command("submit", *options, f"--timeout-s={TIMEOUT_S}")
+        summary = trade.devnet.run_json_command("submit", *options)
         results = map(json.loads, results_path.read_text().splitlines())
         lines = [result["line"] for result in results if result["is_new"]]
         assert (summary["new_count"], summary["existing_count"]) == (len(lines), 400 - len(lines))
@@ -280,7 +280,6 @@ def test_concurrent_files_with_a_shared_row_keep_their_order(
     def list_positions(file_index: int) -> list[int]:
         path = trade.write_json_file(*shared_rows, {"payload": str(file_index)})
         command = f"kiravale submit --file={path} --results-output={path}.results"
-        command += f" --timeout-s={TIMEOUT_S}"
         trade.devnet.run_script(f"{command} {options} || {command} --matching-rows=new")
         results = map(json.loads, Path(f"{path}.results").read_text().splitlines())
         return [it["position"] for it in sorted(results, key=lambda it: it["line"])]
@@ -292,9 +291,7 @@ def test_concurrent_files_with_a_shared_row_keep_their_order(
 
 def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:
     paths = [trade.write_file(str(index), "instalment") for index in range(4)]
-    scripts = [
-        f"kiravale submit --file {path} --timeout-s={TIMEOUT_S} 2>&1 || true" for path in paths
-    ]
+    scripts = [f"kiravale submit --file {path} 2>&1 || true" for path in paths]
     with ThreadPoolExecutor(len(scripts)) as pool:
         outputs = list(pool.map(trade.devnet.run_script, scripts))
     assert sum("line 3: an identical row" in output for output in outputs) == 3, outputs

@@ -171,6 +171,26 @@ def test_idle_time_is_no_commit_gap(recording: Recording, find_violations: FindV
     assert find_violations() == set()
 
 
+@pytest.mark.parametrize(
+    ("proven_s", "has_unexpired_request"),
+    [([14, 18, 22], False), ([14, 20], False), ([14, 18, 22], True)],
+)
+def test_expiry_proof_is_no_progress(
+    recording: Recording,
+    find_violations: FindViolations,
+    proven_s: list[float],
+    has_unexpired_request: bool,
+) -> None:
+    recording.add_fault("benign", [2], 10, 50)
+    recording.append_block([], 13)
+    for number, time_s in enumerate(proven_s, 10):
+        request = sign_request(number, expires_at=get_ledger_time(12))
+        recording.add_submission(request, REJECTED, 10, time_s)
+    if has_unexpired_request:
+        recording.commit_request(sign_request(5), 21)["sent_at"] = get_time(15)
+    assert find_violations() == {Promise.COMMIT_GAP}
+
+
 def add_late_certificates(recording: Recording, sent_s: float, completed_s: list[float]) -> None:
     """Commits one request per element of `completed_s`, at increasing positions."""
     for number, time_s in enumerate(completed_s, 10):

@@ -492,6 +492,27 @@ fn verify_refuses_zeros_in_unsynced_blocks_of_another_boot() {
 }
 
 #[test]
+fn verify_refuses_a_truncation_that_no_power_loss_explains() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+    let current_boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    // The first ledger was synced. The second was not, but no reboot has followed.
+    for (directory, boot_id) in
+        [("later/data", "earlier"), ("cluster/validator-3", current_boot_id.as_str())]
+    {
+        let clock = format!(r#"{{"boot_id": {boot_id:?}}}"#);
+        workspace.write_file(&format!("{directory}/clock.json"), clock);
+        let verify = format!("{VERIFY} {directory}");
+        workspace.run_command(&verify);
+        let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
+        let bytes = fs::read(&path)?;
+        fs::write(&path, &bytes[..bytes.len() - 2000])?;
+        assert_contains(&workspace.run_failing_command(&verify), "the first bad position");
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "That block was never synced")]
 fn verify_tells_a_power_loss_from_a_truncation() {
     let workspace = edit_unsynced_blocks(|bytes| bytes.truncate(bytes.len() - 2000));

@@ -2,8 +2,8 @@
 
 use kiravale_harness::checker::Promise::*;
 use kiravale_harness::history::{DivergentResponse, FaultClass, Outcome, Purpose};
-use kiravale_types::ValidatorIndex;
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{RequestContent, Timestamp, ValidatorIndex};
 
 use crate::run::{TestRun, convert_seconds};
 
@@ -133,6 +133,30 @@ fn measures_a_commit_gap_across_overlapping_refused_requests() {
         run.add_submission(&run.sign_request(number, b""), Purpose::Original, times_s, outcome);
     }
     assert_eq!(run.assert_violations(&[CommitGap]).max_commit_gap_s, 7.0);
+}
+
+/// Adds requests that are sent at 100 s and expire at 102 s, and a fault that starts with them.
+fn build_run_with_expiry_proofs(completed_at_s: &[f64]) -> TestRun {
+    let mut run = TestRun::new();
+    run.add_fault(FaultClass::Benign, &[1], 100.0, Some(150.0));
+    for (number, &completed_at_s) in (10..).zip(completed_at_s) {
+        let content = TestConsortium::build_content(number, b"");
+        let content = RequestContent { expires_at: Timestamp(102_000), ..content };
+        let request = run.consortium.sign_request(0, &content);
+        let outcome = Outcome::Rejected { reason: "expired".to_owned() };
+        run.add_submission(&request, Purpose::Original, (100.0, completed_at_s), outcome);
+    }
+    run
+}
+
+#[test]
+fn counts_no_expiry_proof_as_progress() {
+    build_run_with_expiry_proofs(&[104.0, 110.0]).assert_violations(&[CommitGap]);
+    let mut run = build_run_with_expiry_proofs(&[104.0, 108.0, 112.0]);
+    let verdict = run.assert_violations(&[CommitGap]);
+    assert_eq!((verdict.max_commit_gap_s, verdict.max_resume_time_s), (12.0, 12.0));
+    run.commit_new_request(3, 105.0, 111.0);
+    assert_eq!(run.assert_violations(&[CommitGap]).max_commit_gap_s, 11.0);
 }
 
 #[test]
