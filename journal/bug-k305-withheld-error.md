@@ -19,3 +19,7 @@ The SDK cannot see an error that is withheld outside its futures: in the handle 
 `Submission`s is not covered either. No fix exists that keeps the programs of 0.2.0. Take one that spawns A, reads its error from the handle, omits A and spawns B, and one that spawns B after A
 has failed, without reading the handle. The SDK gets the same calls and polls from the same tasks. The first needs B admitted, and the second needs it refused.
 `test_a_caller_may_omit_a_record_whose_failure_it_has_received[task]` is the first. The expected failure `test_a_spawned_call_does_not_pass_a_failed_one_whose_task_is_unread` is the second.
+
+A `submit` in the body of a loop over `buffered` is the same case. If call 1 fails before call 0 returns, the stream yields outcome 0 and queues the error, and the body's call passes it.
+The SDK gets the same calls, polls and drops from a task that awaits `join_all` of both calls, reads the error and omits the record.
+`a_task_may_omit_a_record_whose_error_join_all_has_returned` and the expected failure `a_call_in_the_body_of_a_buffered_loop_does_not_pass_a_queued_error` are that pair.

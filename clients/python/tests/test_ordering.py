@@ -732,6 +732,39 @@ def test_a_producer_gets_one_refusal_after_a_timeout_of_start_submission(
     asyncio.run(submit_records())
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_a_repeated_start_submission_does_not_pass_a_failed_retry_of_the_consumer(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_cancelled: bool
+) -> None:
+    first, omitted, second = (build_record("LC-1", str(uuid4())) for _ in range(3))
+
+    async def submit_records() -> None:
+        config = ClientConfig(is_ordered=True, max_pending_requests=1 if is_cancelled else 2)
+        faults = {} if is_cancelled else {str(second.request_id): "signer_error"}
+        async with open_faulty_client(devnet, faults, config) as client, asyncio.timeout(TIMEOUT_S):
+            handlers = intercept_requests(monkeypatch)
+            consumer = start_consumer(await client.start_submission(first))
+            (await handlers.get())(SignerError("injected"))
+            await asyncio.gather(consumer, return_exceptions=True)
+            consumer = asyncio.create_task(client.submit(first))
+            handle_retry_outcome = await handlers.get()
+            monkeypatch.undo()
+            if is_cancelled:
+                with pytest.raises(TimeoutError):
+                    async with asyncio.timeout(0):
+                        await client.start_submission(omitted)
+            with pytest.raises(PredecessorFailedError if is_cancelled else SignerError):
+                await client.start_submission(second)
+            handle_retry_outcome(SignerError("injected"))
+            await asyncio.gather(consumer, return_exceptions=True)
+            with pytest.raises(PredecessorFailedError):
+                await start_consumer(await client.start_submission(second))
+            certificate = await asyncio.create_task(client.submit(first))
+            assert certificate.entry.position < (await client.submit(second)).entry.position
+
+    asyncio.run(submit_records())
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

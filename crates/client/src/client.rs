@@ -156,7 +156,7 @@ impl Client {
         let mut result = self.queue_record(record).await;
         if let Some(receipt) = result.as_mut().ok().and_then(Submission::peek_refusal) {
             if receipt.has_cancelled_call() {
-                receipt.release_current_task();
+                receipt.release_failed_records();
                 return Err(Error::PredecessorFailed);
             }
             receipt.mark_future_returned(request_id);
@@ -324,8 +324,8 @@ impl Client {
     }
 
     /// Converts the outcome of a record that was not queued to the result of its call.
-    fn return_outcome(&self, key: &ChainKey, outcome: Outcome) -> Result<Submission, Error> {
-        self.0.chains.mark_returned(key, &outcome);
+    fn return_outcome(&self, key: &ChainKey, mut outcome: Outcome) -> Result<Submission, Error> {
+        self.0.chains.mark_returned(key, &mut outcome);
         outcome.result.map(|certificate| Outcome::from(Ok(certificate)).into())
     }
 

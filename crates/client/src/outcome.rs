@@ -9,7 +9,7 @@ use futures::FutureExt;
 use kiravale_types::CommitCertificate;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::ordering::{CallGuard, ErrorReceipt};
+use crate::ordering::{CallGuard, ErrorReader, ErrorReceipt};
 use crate::submission::Job;
 use crate::{Error, Record};
 
@@ -33,6 +33,8 @@ pub(crate) struct Outcome {
     pub is_observed: Option<Arc<AtomicBool>>,
     /// It is present in every error of a chain.
     pub receipt: Option<ErrorReceipt>,
+    /// It is present in the error of a record that a task lists as failed.
+    pub reader: Option<ErrorReader>,
 }
 
 impl Submission {
@@ -61,7 +63,13 @@ impl Submission {
 }
 
 impl Outcome {
+    /// For a record that was not queued, returns whether the cause is an earlier record.
+    pub fn is_predecessor_failure(&self) -> bool {
+        self.is_observed.is_some() || matches!(self.result, Err(Error::PredecessorFailed))
+    }
+
     pub fn observe_result(self) -> Result<CommitCertificate, Error> {
+        self.reader.into_iter().for_each(ErrorReader::set_current_task);
         self.is_observed.inspect(|it| it.store(true, Ordering::Relaxed));
         self.receipt.inspect(ErrorReceipt::release_current_task);
         self.result
@@ -70,7 +78,7 @@ impl Outcome {
 
 impl From<Result<CommitCertificate, Error>> for Outcome {
     fn from(result: Result<CommitCertificate, Error>) -> Self {
-        Self { result, is_observed: None, receipt: None }
+        Self { result, is_observed: None, receipt: None, reader: None }
     }
 }
 

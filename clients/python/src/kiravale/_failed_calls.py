@@ -120,10 +120,21 @@ class FailedCalls:
         if len(self._recorded_ids) > _MAX_RECORDED_ID_COUNT:
             self._recorded_ids.popitem(last=False)
 
-    def release_task(self, task: object, generation: int) -> None:
-        """Forgets the failed calls of `task`, unless one is later than `generation`."""
-        if task in self._tasks and self._tasks[task].generation <= generation:
+    def release_task(self, task: object, generation: int, keeps_retries: bool) -> None:
+        """Forgets the failed calls of `task`, unless one is later than `generation`.
+
+        With `keeps_retries`, a pending retry that fails stops `task` again.
+        """
+        if task not in self._tasks or (failures := self._tasks[task]).generation > generation:
+            return
+        if not keeps_retries:
             del self._tasks[task]
+            return
+        for record in failures.records:
+            if not record.is_retried:
+                record.owners.discard(failures)
+        failures.records.clear()
+        failures.cancelled_ranks.clear()
 
     def clear_calls(self) -> None:
         self._tasks.clear()

@@ -69,7 +69,7 @@ class Failure:
         """Ends the failure if the caller can no longer receive it, and repeats its record."""
         if not self.is_observed and self.held_count == 0 and self.request_id in request_ids:
             task = get_current_task(asyncio.get_running_loop())
-            self._add_reader(self.failed_calls.generation, task)
+            self._add_reader(self.failed_calls.generation, task, keeps_retries=True)
 
     def fail_submission(self, submission: Submission, error: Exception) -> None:
         if not submission.cancelled():
@@ -78,7 +78,9 @@ class Failure:
         generation = self.failed_calls.generation
         # The running task passes an error of `start_submission` on to the calling task.
         readers = {submission.running_task: submission.task}
-        submission.on_observed = lambda task: self._add_reader(generation, readers.get(task, task))
+        submission.on_observed = lambda task, keeps_retries: self._add_reader(
+            generation, readers.get(task, task), keeps_retries
+        )
         submission.set_outcome(error)
 
     def refuse_submission(self, submission: Submission) -> Submission:
@@ -89,9 +91,9 @@ class Failure:
         self.fail_submission(submission, error)
         return submission
 
-    def _add_reader(self, generation: int, task: object) -> None:
+    def _add_reader(self, generation: int, task: object, keeps_retries: bool) -> None:
         self.is_observed = True
-        self.failed_calls.release_task(task, generation)
+        self.failed_calls.release_task(task, generation, keeps_retries)
 
     def _release_submission(self) -> None:
         self.held_count -= 1
@@ -147,6 +149,7 @@ class Chain:
             await asyncio.sleep(0)
             failure.refuse_submission(submission)
             if self._failed_calls.has_cancelled_call(submission.task):
+                submission.is_raised_by_call = True
                 await submission
             self._failed_calls.mark_future_returned(request_id)
             return
@@ -161,6 +164,7 @@ class Chain:
         except Exception as error:
             if self._is_pending(entry):
                 self._complete_entry(entry, error)
+                submission.is_raised_by_call = True
                 # The calls that were started together with this one begin now, and fail with it.
                 try:
                     await asyncio.sleep(0)

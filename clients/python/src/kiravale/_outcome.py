@@ -26,8 +26,10 @@ class Submission(asyncio.Future[CommitCertificate]):
         #: It differs from `task` if `asyncio.wait_for` or the like runs the call in a new task.
         self.running_task = get_current_task(self.get_loop())
         self.task = calling_task or self.running_task
-        #: It is called with each task that reads the outcome.
-        self.on_observed: Callable[[object], None] = lambda _: None
+        #: Whether `start_submission` raises the error instead of returning this future.
+        self.is_raised_by_call = False
+        #: It is called with each task that reads the outcome, and with `is_raised_by_call`.
+        self.on_observed: Callable[[object, bool], None] = lambda *_: None
         #: The task for which a callback reads the outcome, as that of `asyncio.gather` does.
         self._callback_task: object = None
         #: It is called at the first `cancel`, even if the outcome is already set.
@@ -74,7 +76,7 @@ class Submission(asyncio.Future[CommitCertificate]):
         try:
             return (yield from super().__await__())
         except Exception:  # A task that gets `CancelledError` has not read the outcome.
-            self.on_observed(get_current_task(self.get_loop()))
+            self.on_observed(get_current_task(self.get_loop()), self.is_raised_by_call)
             raise
         finally:
             self._waiter_count -= 1
@@ -82,4 +84,5 @@ class Submission(asyncio.Future[CommitCertificate]):
     def _report_observation(self) -> None:
         """asyncio calls `result` to wake a task, also one that has been cancelled meanwhile."""
         if self.done() and not self.cancelled() and not self._waiter_count:
-            self.on_observed(get_current_task(self.get_loop()) or self._callback_task)
+            task = get_current_task(self.get_loop()) or self._callback_task
+            self.on_observed(task, self.is_raised_by_call)

@@ -137,7 +137,7 @@ impl Chain {
         if ended.is_some_and(|failure| {
             failure.request_id == request_id && !failure.is_observed.load(Ordering::Relaxed)
         }) {
-            ErrorReceipt::new(&self.failed_calls).release_current_task();
+            ErrorReceipt::new(&self.failed_calls).release_failed_records();
         }
         self.failure.is_some()
     }
@@ -148,12 +148,14 @@ impl Chain {
         }
     }
 
-    pub fn build_error_outcome(&self, error: Error) -> Outcome {
+    pub fn build_error_outcome(&self, request_id: RequestId, error: Error) -> Outcome {
+        let reader = self.failed_calls.lock().get_error_reader(request_id);
         let is_observed = self.failure.as_ref().map(|failure| failure.is_observed.clone());
         Outcome {
             result: Err(error),
             is_observed,
             receipt: Some(ErrorReceipt::new(&self.failed_calls)),
+            reader,
         }
     }
 
@@ -285,10 +287,15 @@ impl Chain {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
         };
-        let outcome = if result.is_ok() { result.into() } else { self.build_error_outcome(error) };
+        let outcome = if result.is_ok() {
+            result.into()
+        } else {
+            self.build_error_outcome(request_id, error)
+        };
         self.send_outcome(entry, outcome);
         for successor in self.entries.split_off(&number).into_values() {
-            self.send_outcome(successor, self.build_error_outcome(successor_error.clone()));
+            let outcome = self.build_error_outcome(successor.request_id, successor_error.clone());
+            self.send_outcome(successor, outcome);
         }
     }
 

@@ -2,10 +2,12 @@
 //! submitting task's new records are refused until the failed ones are submitted again.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::Arc;
+use std::ops::RangeBounds;
+use std::sync::atomic::{Ordering, fence};
+use std::sync::{Arc, OnceLock};
 
 use kiravale_types::RequestId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// A batch of up to this many records can be repeated as a whole.
 const MAX_RECORDED_ID_COUNT: usize = 1 << 16;
@@ -19,8 +21,8 @@ pub(super) enum TaskId {
 
 #[derive(Default)]
 pub(super) struct FailedCalls {
-    /// The rank of each failed id in the order of records, and the tasks that list it.
-    ranks: HashMap<RequestId, (i64, HashSet<TaskId>)>,
+    /// The rank of each failed id in the order of records, the tasks that list it, and its reader.
+    ranks: HashMap<RequestId, (i64, HashSet<TaskId>, ErrorReader)>,
     /// For each pending retry, the tasks that listed its id. They list it again if the retry fails.
     retries: HashMap<RequestId, HashSet<TaskId>>,
     tasks: HashMap<TaskId, TaskFailures>,
@@ -35,7 +37,9 @@ pub(super) struct FailedCalls {
 #[derive(Default)]
 struct TaskFailures {
     /// By rank.
-    request_ids: BTreeMap<i64, RequestId>,
+    request_ids: BTreeMap<i64, ListedId>,
+    /// The `rank_count` when its `start_submission` last returned the failure of another record.
+    notified_at: i64,
     /// The failed ids with a pending retry. It is not empty if `request_ids` is.
     retried_ids: HashSet<RequestId>,
     /// The rank of its last call that was cancelled before it returned a `Submission`.
@@ -45,6 +49,16 @@ struct TaskFailures {
     /// That of the task's last failed call.
     generation: u64,
 }
+
+struct ListedId {
+    request_id: RequestId,
+    /// The `rank_count` when the task's call failed, or `None` if another task's retry failed.
+    failed_at: Option<i64>,
+}
+
+/// The first task that has read the error of one record. Each unread error holds a clone.
+#[derive(Default, Clone)]
+pub(crate) struct ErrorReader(Arc<OnceLock<TaskId>>);
 
 /// Accompanies an error of a chain.
 #[derive(Clone)]
@@ -59,15 +73,33 @@ impl TaskId {
     }
 }
 
+impl ErrorReader {
+    pub fn set_current_task(self) {
+        self.0.get_or_init(TaskId::get_current);
+    }
+
+    /// Returns whether a task other than `task` has read the error, or still can.
+    fn may_be_other_task(&self, task: TaskId) -> bool {
+        let is_held = Arc::strong_count(&self.0) > 1;
+        // A reader sets its task before it drops its clone, and `strong_count` is a relaxed load.
+        fence(Ordering::Acquire);
+        is_held || self.0.get().is_some_and(|&reader| reader != task)
+    }
+}
+
 impl FailedCalls {
     /// Adds the `calls` of one failure, in order. They were pending, so they precede all others.
     pub fn add_failure(&mut self, calls: impl DoubleEndedIterator<Item = (TaskId, RequestId)>) {
         self.generation += 1;
+        let mut earlier_calls = Vec::new();
         for (task, request_id) in calls.rev() {
             self.rank_count += 1;
-            for task in self.end_retry(request_id).into_iter().chain([task]) {
-                self.insert_call(task, request_id, -self.rank_count);
-            }
+            let (rank, owners) = (-self.rank_count, self.end_retry(request_id));
+            earlier_calls.extend(owners.into_iter().map(|owner| (owner, request_id, rank)));
+            self.insert_call(task, ListedId { request_id, failed_at: Some(self.rank_count) }, rank);
+        }
+        for (task, request_id, rank) in earlier_calls {
+            self.insert_call(task, ListedId { request_id, failed_at: None }, rank);
         }
     }
 
@@ -87,34 +119,43 @@ impl FailedCalls {
 
     pub fn add_refusal(&mut self, task: TaskId, request_id: RequestId) {
         self.rank_count += 1;
-        self.insert_call(task, request_id, self.rank_count);
+        let rank = self.rank_count;
+        self.insert_call(task, ListedId { request_id, failed_at: Some(rank) }, rank);
+    }
+
+    pub fn get_error_reader(&self, request_id: RequestId) -> Option<ErrorReader> {
+        self.ranks.get(&request_id).map(|(.., reader)| reader.clone())
     }
 
     pub fn mark_cancelled(&mut self, task: TaskId, request_id: RequestId) {
-        let rank = self.ranks.get(&request_id).map(|&(rank, _)| rank);
+        let rank = self.ranks.get(&request_id).map(|&(rank, ..)| rank);
         self.tasks.entry(task).and_modify(|it| it.cancelled_rank = rank.or(it.cancelled_rank));
     }
 
-    fn insert_call(&mut self, task: TaskId, request_id: RequestId, rank: i64) {
-        if self.recorded_ids.contains(&request_id) {
+    fn insert_call(&mut self, task: TaskId, listed_id: ListedId, rank: i64) {
+        if self.recorded_ids.contains(&listed_id.request_id) {
             return;
         }
-        let (rank, tasks) = self.ranks.entry(request_id).or_insert((rank, HashSet::new()));
+        let entry = self.ranks.entry(listed_id.request_id);
+        let (rank, tasks, _) = entry.or_insert((rank, HashSet::new(), ErrorReader::default()));
         tasks.insert(task);
         let failures = self.tasks.entry(task).or_default();
-        failures.request_ids.insert(*rank, request_id);
+        failures.request_ids.entry(*rank).or_insert(listed_id);
         failures.generation = self.generation;
     }
 
     /// Returns `false` if `request_id` would pass a failed record of `task`.
     pub fn admit_call(&mut self, task: TaskId, request_id: RequestId) -> bool {
-        let rank = self.ranks.get(&request_id).map_or(i64::MAX, |&(rank, _)| rank);
-        let is_passing = |it: &TaskFailures| it.request_ids.range(..rank).next().is_some();
-        if self.tasks.get(&task).is_some_and(is_passing) && !self.recorded_ids.contains(&request_id)
-        {
+        let rank = self.ranks.get(&request_id).map_or(i64::MAX, |&(rank, ..)| rank);
+        if !self.omit_records(task, ..rank) && !self.recorded_ids.contains(&request_id) {
             return false;
         }
-        if let Some((_, owners)) = self.ranks.remove(&request_id) {
+        // A task that may omit the record does not depend on its retry.
+        let owners = self.ranks.get(&request_id).map(|(_, owners, _)| owners.clone());
+        for owner in owners.into_iter().flatten() {
+            self.omit_records(owner, rank..=rank);
+        }
+        if let Some((_, owners, _)) = self.ranks.remove(&request_id) {
             for task in &owners {
                 let failures = self.tasks.get_mut(task).expect("`ranks` names only listed tasks");
                 failures.request_ids.remove(&rank);
@@ -124,6 +165,39 @@ impl FailedCalls {
             self.retries.insert(request_id, owners);
         }
         true
+    }
+
+    /// Removes the records of `task` in `rank_range` if it may omit them all, and returns whether it
+    /// may: `start_submission` has notified it since they failed, and no other task reads their errors.
+    fn omit_records(&mut self, task: TaskId, rank_range: impl RangeBounds<i64> + Clone) -> bool {
+        let Some(failures) = self.tasks.get(&task) else { return true };
+        let may_omit = failures.request_ids.range(rank_range.clone()).all(|(_, it)| {
+            let (.., reader) = &self.ranks[&it.request_id];
+            it.failed_at.is_some_and(|failed_at| failed_at <= failures.notified_at)
+                && !reader.may_be_other_task(task)
+        });
+        if may_omit {
+            self.remove_records(task, rank_range);
+        }
+        may_omit
+    }
+
+    fn remove_records(&mut self, task: TaskId, rank_range: impl RangeBounds<i64>) {
+        let Some(failures) = self.tasks.get_mut(&task) else { return };
+        for (_, ListedId { request_id, .. }) in
+            failures.request_ids.extract_if(rank_range, |_, _| true)
+        {
+            failures.ids_with_future.remove(&request_id);
+            let (_, owners, _) =
+                self.ranks.get_mut(&request_id).expect("every listed id has a rank");
+            owners.remove(&task);
+            if owners.is_empty() {
+                self.ranks.remove(&request_id);
+            }
+        }
+        if failures.request_ids.is_empty() && failures.retried_ids.is_empty() {
+            self.tasks.remove(&task);
+        }
     }
 
     pub fn add_recorded_id(&mut self, request_id: RequestId) {
@@ -163,7 +237,7 @@ impl ErrorReceipt {
     pub fn mark_future_returned(&self, request_id: RequestId) {
         let FailedCalls { ranks, tasks, .. } = &mut *self.failed_calls.lock();
         let task = TaskId::get_current();
-        if ranks.get(&request_id).is_some_and(|(_, owners)| owners.contains(&task))
+        if ranks.get(&request_id).is_some_and(|(_, owners, _)| owners.contains(&task))
             && let Some(failures) = tasks.get_mut(&task)
         {
             failures.ids_with_future.insert(request_id);
@@ -176,18 +250,34 @@ impl ErrorReceipt {
     }
 
     pub(super) fn release_task(&self, task: TaskId) {
-        let FailedCalls { ranks, tasks, .. } = &mut *self.failed_calls.lock();
-        let Some(failures) = tasks.get(&task).filter(|it| it.generation <= self.generation) else {
-            return;
-        };
-        for request_id in failures.request_ids.values() {
-            let (_, owners) = ranks.get_mut(request_id).expect("every listed id has a rank");
-            owners.remove(&task);
-            if owners.is_empty() {
-                ranks.remove(request_id);
-            }
+        if let Some(mut calls) = self.lock_unless_outdated(task) {
+            calls.remove_records(task, ..);
+            calls.tasks.remove(&task);
         }
-        tasks.remove(&task);
+    }
+
+    /// Like [`Self::release_current_task`], but a pending retry that fails stops the task again.
+    pub fn release_failed_records(&self) {
+        let task = TaskId::get_current();
+        if let Some(mut calls) = self.lock_unless_outdated(task) {
+            calls.remove_records(task, ..);
+        }
+    }
+
+    /// Lets the current task omit those of its failed records whose errors no other task reads.
+    pub fn notify_current_task(&self) {
+        let task = TaskId::get_current();
+        if let Some(mut calls) = self.lock_unless_outdated(task) {
+            let rank_count = calls.rank_count;
+            calls.tasks.entry(task).and_modify(|it| it.notified_at = rank_count);
+            calls.omit_records(task, ..);
+        }
+    }
+
+    /// Returns `None` if `task` has no failed call, or one that is later than this error.
+    fn lock_unless_outdated(&self, task: TaskId) -> Option<MutexGuard<'_, FailedCalls>> {
+        let calls = self.failed_calls.lock();
+        (calls.tasks.get(&task)?.generation <= self.generation).then_some(calls)
     }
 }
 

@@ -20,7 +20,7 @@ use self::active_calls::ActiveCalls;
 pub(crate) use self::active_calls::CallGuard;
 use self::chain::{Chain, SignedRequest};
 pub(crate) use self::chain::{Dependency, RowOptions};
-pub(crate) use self::failed_calls::ErrorReceipt;
+pub(crate) use self::failed_calls::{ErrorReader, ErrorReceipt};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
@@ -98,7 +98,7 @@ impl Chains {
             return None;
         }
         if !chain.admit_call(request_id) {
-            let _ = caller.send(chain.build_error_outcome(Error::PredecessorFailed));
+            let _ = caller.send(chain.build_error_outcome(request_id, Error::PredecessorFailed));
             return None;
         }
         state.last_number += 1;
@@ -129,8 +129,14 @@ impl Chains {
     }
 
     /// Notes that a call returns the error of `outcome` itself.
-    pub fn mark_returned(self: &Arc<Self>, key: &ChainKey, outcome: &Outcome) {
-        outcome.receipt.iter().for_each(ErrorReceipt::release_current_task);
+    pub fn mark_returned(self: &Arc<Self>, key: &ChainKey, outcome: &mut Outcome) {
+        // No `Submission` holds this error.
+        outcome.reader = None;
+        match &outcome.receipt {
+            Some(receipt) if outcome.is_predecessor_failure() => receipt.notify_current_task(),
+            Some(receipt) => receipt.release_failed_records(),
+            None => {}
+        }
         if let Some(is_observed) = &outcome.is_observed {
             self.update_chain(key, |chain| chain.mark_returned(is_observed));
         }

@@ -1,14 +1,14 @@
 //! Outcomes of submissions to honest validators (R2, R3, L5).
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicIsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all, pending, try_join_all};
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::FileId;
 use kiravale_client::{
-    Client, ClientConfig, Error, Record, RefusalReason, RejectionReason, Signer,
+    Client, ClientConfig, Error, Record, RefusalReason, RejectionReason, Signer, Submission,
 };
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
@@ -385,7 +385,6 @@ async fn a_cancelled_call_lets_no_record_pass_the_refused_records_of_its_task() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the repeated call passed the expired record")]
 async fn a_repeated_start_submission_does_not_pass_an_expired_record() {
     let cluster = Cluster::start().await;
     let request_lifetime = Duration::from_secs(2);
@@ -401,6 +400,159 @@ async fn a_repeated_start_submission_does_not_pass_an_expired_record() {
     let outcome = wait_for(async { client.start_submission(record).await?.await }).await;
     assert!(!matches!(outcome, Err(Error::Expired)), "the repeated call passed the expired record");
     assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+}
+
+/// The first `invalid_count` signatures of the request with `invalid_id` are invalid.
+struct InvalidSigner {
+    key: SecretKey,
+    invalid_id: RequestId,
+    invalid_count: AtomicIsize,
+}
+
+impl Signer for InvalidSigner {
+    fn get_public_key(&self) -> PublicKey {
+        self.key.get_public_key()
+    }
+
+    fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
+        // In an envelope the id follows the client's key.
+        let fields = [&self.get_public_key().0[..], &self.invalid_id.0].concat();
+        let is_invalid = message.windows(fields.len()).any(|it| it == fields)
+            && self.invalid_count.fetch_sub(1, Ordering::Relaxed) > 0;
+        self.key.sign_message(if is_invalid { b"" } else { message })
+    }
+}
+
+/// Starts `records` in the current task. The first is rejected while the last waits for capacity,
+/// and `failure_count` times in total. Returns the `Submission`s of all but the last.
+async fn start_failing_records(
+    cluster: &Cluster,
+    records: &[Record],
+    failure_count: isize,
+) -> (Client, Vec<Submission>) {
+    let (key, invalid_id) = (cluster.fixture.client_keys[0].clone(), records[0].request_id);
+    let signer = Arc::new(InvalidSigner { key, invalid_id, invalid_count: failure_count.into() });
+    let max_pending_requests = records.len() - 1;
+    let config = ClientConfig { is_ordered: true, max_pending_requests, ..build_config() };
+    let client = Client::new(cluster.consortium.clone(), signer, config).unwrap();
+    let calls = records.iter().map(|record| client.start_submission(record.clone()));
+    let mut results = wait_for(join_all(calls)).await;
+    assert!(matches!(results.pop(), Some(Err(Error::PredecessorFailed))));
+    (client, results.into_iter().map(Result::unwrap).collect())
+}
+
+async fn submit_in_new_task(client: &Client, record: &Record) -> Result<Position, Error> {
+    let (client, record) = (client.clone(), record.clone());
+    let task = tokio::spawn(async move { client.submit(record).await });
+    Ok(wait_for(task).await.unwrap()?.entry.position)
+}
+
+/// Starts `record` in the current task, and reads its outcome in another one.
+async fn submit_with_consumer(client: &Client, record: &Record) -> Result<Position, Error> {
+    let submission = wait_for(client.start_submission(record.clone())).await?;
+    Ok(wait_for(tokio::spawn(submission)).await.unwrap()?.entry.position)
+}
+
+#[tokio::test]
+async fn an_error_of_start_submission_lets_a_task_omit_records_whose_submissions_it_drops() {
+    for has_failed_retry in [false, true] {
+        let (cluster, records) = (Cluster::start().await, [0, 1, 2, 3].map(build_record));
+        let (client, submissions) = start_failing_records(&cluster, &records[..3], 2).await;
+        drop(submissions);
+        if has_failed_retry {
+            submit_in_new_task(&client, &records[0]).await.unwrap_err();
+        }
+        assert_eq!(submit_with_consumer(&client, &records[3]).await.unwrap(), Position(0));
+    }
+}
+
+#[tokio::test]
+async fn a_producer_may_omit_the_record_for_which_start_submission_failed() {
+    let (cluster, records) = (Cluster::start().await, [0, 1, 2].map(build_record));
+    let (client, mut submissions) = start_failing_records(&cluster, &records[..2], 1).await;
+    wait_for(tokio::spawn(submissions.remove(0))).await.unwrap().unwrap_err();
+    submit_in_new_task(&client, &records[0]).await.unwrap();
+    assert_eq!(submit_with_consumer(&client, &records[2]).await.unwrap(), Position(1));
+}
+
+#[tokio::test]
+async fn a_producer_may_repeat_a_dropped_record_before_one_whose_error_a_consumer_has_read() {
+    let (cluster, records) = (Cluster::start().await, [0, 1, 2].map(build_record));
+    let (client, mut submissions) = start_failing_records(&cluster, &records, 1).await;
+    drop(submissions.remove(0));
+    submit_with_consumer(&client, &records[2]).await.unwrap_err();
+    wait_for(tokio::spawn(submissions.remove(0))).await.unwrap().unwrap_err();
+    for (index, record) in (0..).zip(&records) {
+        assert_eq!(submit_with_consumer(&client, record).await.unwrap(), Position(index));
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_start_submission_does_not_pass_a_record_whose_submission_is_unread() {
+    let (cluster, records) = (Cluster::start().await, [0, 1, 2].map(build_record));
+    let (client, mut submissions) = start_failing_records(&cluster, &records, 1).await;
+    wait_for(tokio::spawn(submissions.remove(0))).await.unwrap().unwrap_err();
+    submit_in_new_task(&client, &records[0]).await.unwrap();
+    let outcome = submit_with_consumer(&client, &records[2]).await;
+    assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+    submit_in_new_task(&client, &records[1]).await.unwrap();
+    assert_eq!(submit_with_consumer(&client, &records[2]).await.unwrap(), Position(2));
+}
+
+#[tokio::test]
+async fn a_repeated_start_submission_does_not_pass_a_failed_retry_of_the_consumer() {
+    for has_cancelled_call in [false, true] {
+        let (cluster, records) = (Cluster::start().await, [0, 1].map(build_record));
+        let (client, mut submissions) = start_failing_records(&cluster, &records, 2).await;
+        wait_for(tokio::spawn(submissions.remove(0))).await.unwrap().unwrap_err();
+        let start_record = |index: usize| client.start_submission(records[index].clone());
+        // The thread counts as a task. It blocks the runtime, so its retry stays pending.
+        let start_retry = || start_record(0).now_or_never().unwrap().unwrap();
+        let retry = std::thread::scope(|scope| scope.spawn(start_retry).join().unwrap());
+        if has_cancelled_call {
+            assert!(start_record(1).now_or_never().is_none());
+        }
+        assert!(matches!(wait_for(start_record(1)).await, Err(Error::PredecessorFailed)));
+        drop(retry);
+        let outcome = submit_with_consumer(&client, &records[1]).await;
+        assert!(matches!(outcome, Err(Error::PredecessorFailed)), "{outcome:?}");
+        submit_in_new_task(&client, &records[0]).await.unwrap();
+        assert_eq!(submit_with_consumer(&client, &records[1]).await.unwrap(), Position(1));
+    }
+}
+
+/// Returns an ordered client, and its unpolled calls for a valid and an invalid record.
+fn build_valid_and_invalid_call(
+    cluster: &Cluster,
+) -> (Client, [impl Future<Output = Result<(), Error>>; 2]) {
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let invalid_record = Record::new(EntryKind::PaymentRelease, "x".repeat(1000), "");
+    let calls = [build_record(0), invalid_record].map(|record| {
+        let client = client.clone();
+        async move { client.submit(record).await.map(drop) }
+    });
+    (client, calls)
+}
+
+#[tokio::test]
+async fn a_task_may_omit_a_record_whose_error_join_all_has_returned() {
+    let cluster = Cluster::start().await;
+    let (client, calls) = build_valid_and_invalid_call(&cluster);
+    assert!(matches!(wait_for(join_all(calls)).await[..], [Ok(()), Err(Error::Invalid(_))]));
+    assert_eq!(wait_for(client.submit(build_record(2))).await.unwrap().entry.position, Position(1));
+}
+
+/// The SDK gets the calls of the previous test, which requires the opposite outcome.
+#[tokio::test]
+#[should_panic(expected = "the call passed the error that is queued in the stream")]
+async fn a_call_in_the_body_of_a_buffered_loop_does_not_pass_a_queued_error() {
+    let cluster = Cluster::start().await;
+    let (client, calls) = build_valid_and_invalid_call(&cluster);
+    let mut outcomes = futures::stream::iter(calls).buffered(2);
+    wait_for(outcomes.next()).await.unwrap().unwrap();
+    let outcome = wait_for(client.submit(build_record(2))).await;
+    assert!(outcome.is_err(), "the call passed the error that is queued in the stream");
 }
 
 #[tokio::test]
