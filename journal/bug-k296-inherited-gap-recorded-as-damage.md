@@ -15,4 +15,4 @@ By reading, storing a gap for over 10 s also failed `/healthz`, so each of its f
 `a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later` checks the error type, and
 `a_gap_of_all_sources_is_downloaded_in_ranges_of_the_requested_length` the liveness probe.
 
-**Cost.** One more kind of record in ledger format 3. Placeholders that a key rotation finds unresolved still count as damage.
+**Cost.** One more kind of record in ledger format 3. Placeholders that a key rotation found unresolved counted as damage until K327.

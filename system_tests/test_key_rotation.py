@@ -129,3 +129,15 @@ def test_a_failed_move_of_the_next_key_is_retried(new_devnet: Devnet) -> None:
         devnet.run_script(f"nsenter {namespace} umount --no-mtab --lazy {path}")
         wait_until(lambda: not next_path.exists())
     assert path.read_text() == live_key
+
+
+def test_a_restore_takes_the_key_succession_of_its_own_key(new_devnet: Devnet) -> None:
+    devnet, path = new_devnet, new_devnet.get_data_directory(3)
+    rotate_key(devnet, 3)
+    devnet.run_script(f"kiravale backup --data-directory {path} --output backup")
+    for validator in [2, 3]:
+        key_path = devnet.get_data_directory(validator) / "validator.key"
+        options = f"--data-directory new-{validator} --key {key_path}"
+        devnet.run_script(f"kiravale restore --backup backup {options}")
+    devnet.run_script(f"cmp {path}/key-succession new-3/key-succession")
+    assert not (devnet.working_directory / "new-2/key-succession").exists()

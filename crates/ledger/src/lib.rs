@@ -35,7 +35,7 @@ pub use store::{
     Damage, EntryRange, INDEX_DIRECTORY, ImportError, Ledger, LedgerChecker, LedgerOptions,
     LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, PlannedReopening,
     RangeHeader, SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, has_first_format,
-    load_committee, store_committee, try_load_committee,
+    load_committee, read_durable_length, replace_erasure_key, store_committee, try_load_committee,
 };
 #[cfg(feature = "fault-injection")]
 pub use store::{EditKind, HistoryEdit, edit_history};

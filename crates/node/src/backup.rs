@@ -13,7 +13,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
     CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY,
-    ScanError, StorageKey, load_committee, store_committee,
+    ScanError, StorageKey, load_committee, read_durable_length, store_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -23,6 +23,7 @@ use crate::data_directory::{
     OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
 };
 use crate::directory_lock::is_directory_locked;
+use crate::key_replacement::{load_key_succession, store_key_succession};
 use crate::state_replacement::{check_restore_complete, replace_state};
 use crate::volumes::{create_private_directory, deny_access_to_others, is_unused_directory};
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
@@ -118,6 +119,11 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
             .replace_file(&backup_path.join(OWNER_FILE), format!("{owner}\n").as_bytes())
             .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
     }
+    let succession = load_key_succession(data_path);
+    if succession != Default::default() {
+        store_key_succession(backup_path, &succession)
+            .with_context(|| format!("cannot copy the key succession to {backup_path:?}"))?;
+    }
     drop(ledger);
     let handle_progress = create_progress_handler();
     let (header, ()) =
@@ -157,7 +163,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     Ok(header)
 }
 
-/// Fails if `ledger_path` holds no ledger, or the output of an unfinished backup or restore.
+/// Fails if `ledger_path` holds no ledger, the output of an unfinished backup or restore, or a finished
+/// backup that no longer states its length.
 pub fn check_ledger_complete(ledger_path: &Path) -> Result<()> {
     // The two differ if `ledger_path` is a symbolic link, or ends in `.`.
     for parent in ledger_path.parent().into_iter().chain([ledger_path.join("..").as_path()]) {
@@ -167,6 +174,12 @@ pub fn check_ledger_complete(ledger_path: &Path) -> Result<()> {
             !marker_path.try_exists()?,
             "the backup in {parent:?} is incomplete; repeat `kiravale backup` or, if its source is \
              lost, remove {marker_path:?} to use the entries that were copied"
+        );
+        let finished_path = parent.join(FINISHED_FILE);
+        ensure!(
+            !finished_path.try_exists()? || read_durable_length(ledger_path)?.is_some(),
+            "the backup in {parent:?} has no valid durable-length, so it may lack its last entries; repeat \
+             `kiravale backup` or, if its source is lost, remove {finished_path:?} to skip this check"
         );
     }
     ensure!(
@@ -276,15 +289,23 @@ pub fn restore_backup(
             store_committee(&Disk::default(), &ledger_path, committee.clone())?;
             copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
                 let omitted_count = match is_finished {
-                    true => {
-                        ledger.copy_intact_blocks(&source_ledger, handle_progress).map(|()| 0)?
-                    }
+                    true => (ledger.copy_intact_blocks(&source_ledger, handle_progress))
+                        .map(|()| 0)
+                        .map_err(add_tail_copy_advice)?,
                     false => ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?,
                 };
                 let registry = &ledger.get_chain_state().registry;
                 Ok((omitted_count, registry.get_role(&own_key.get_public_key())))
             })
         })?;
+    // That of another member, or from before the last rotation, does not authenticate this key.
+    let (succession, public_key) = (load_key_succession(backup_path), own_key.get_public_key());
+    if succession.ends_with_key(public_key)
+        && !load_key_succession(data_path).ends_with_key(public_key)
+    {
+        store_key_succession(data_path, &succession)
+            .with_context(|| format!("cannot copy the key succession to {data_path:?}"))?;
+    }
     // Only the restored blocks show the role of an auditor that governance has added.
     // An interrupted restore may have created the directory.
     let has_initial_config = select_config(backup_path, &committee, own_key.get_public_key())
@@ -306,6 +327,15 @@ pub fn restore_backup(
         config_source,
         is_role_unknown,
     })
+}
+
+fn add_tail_copy_advice(mut error: ScanError) -> ScanError {
+    if let ScanError::Corrupt(corruption) = &mut error {
+        corruption.reason += &format!(
+            ". If only the last sector of a file is damaged, remove {FINISHED_FILE} to take it from tail-copy"
+        );
+    }
+    error
 }
 
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee, replace_erasure_key};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
@@ -227,12 +227,20 @@ impl DataDirectory {
             return Ok(keys);
         };
         let next_keys = OwnKeys::new(next_key, committee);
-        replace_log_key(&self.path, &keys.storage, &next_keys.storage)?;
+        replace_log_key(&self.path, committee, &keys.storage, &next_keys.storage)?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_keys.secret.get_public_key());
         let previous_key = self.rotated_key.lock().replace(next_keys.secret.clone());
         let old_key = previous_key
             .filter(|it| self.find_rotated_key(committee, it).is_some())
             .unwrap_or(keys.secret);
+        let (ledger_path, old_storage_key) =
+            (self.path.join(Self::LEDGER_DIRECTORY), StorageKey::new(&old_key, ledger_id));
+        // The checks report and repair the records that keep the old key.
+        if let Err(error) =
+            replace_erasure_key(&ledger_path, committee, &old_storage_key, &next_keys.storage)
+        {
+            tracing::warn!(%error, "cannot authenticate the erased certificates with the new key");
+        }
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
         if let Err(error) = move_next_key(&self.path, ledger_id, &old_key, new_key) {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");

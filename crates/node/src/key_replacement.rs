@@ -33,6 +33,11 @@ pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
     })
 }
 
+/// Atomically and durably stores `succession` in a data directory or a backup.
+pub(crate) fn store_key_succession(directory: &Path, succession: &KeySuccession) -> io::Result<()> {
+    Disk::default().replace_file(&directory.join(SUCCESSION_FILE), &encode(succession))
+}
+
 /// Replaces `old_key` by the next key file, which holds `new_key`. The caller syncs `data_directory`.
 pub(crate) fn move_next_key(
     data_directory: &Path,
@@ -90,7 +95,7 @@ fn record_rotation(
 ) -> io::Result<()> {
     let mut succession = load_key_succession(data_directory);
     succession.add_rotation(ledger_id, old_key, new_key);
-    Disk::default().replace_file(&data_directory.join(SUCCESSION_FILE), &encode(&succession))
+    store_key_succession(data_directory, &succession)
 }
 
 fn read_succession_file(path: &Path) -> Result<KeySuccession> {

@@ -130,14 +130,18 @@ pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
 }
 
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
-/// authenticate as it is, so it can be repeated after a crash.
+/// authenticate as it is, so it can be repeated after a crash. `key` has voted only in sets before
+/// `committee`, whose batches every start discards, so those are left out.
 pub(crate) fn replace_log_key(
     data_path: &Path,
+    committee: &Committee,
     key: &StorageKey,
     next_key: &StorageKey,
 ) -> io::Result<()> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    match VoteLog::open(Disk::default(), &path, key)? {
+    let empty_cut = Cut::new(committee.get_size());
+    let create_filter = || create_replay_filter(committee, &empty_cut);
+    match VoteLog::open_with_filter(Disk::default(), &path, key, create_filter)? {
         (mut log, Recovery::Records(payloads)) => log.rewrite_records(next_key, payloads),
         (_, Recovery::Lost(_)) => Ok(()),
     }
@@ -181,25 +185,83 @@ mod tests {
     use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
     use kiravale_types::key_file::write_key_file;
-    use kiravale_types::{Batch, BatchHeader, ValidatorIndex};
+    use kiravale_types::{Batch, BatchHeader, Height, Request, ValidatorIndex};
 
     use super::*;
     use crate::{NodeConfig, init_data_directory};
+
+    const LOG_BYTES: usize = 32 << 20;
+    const PAYLOAD_BYTES: usize = 128 << 10;
+
+    fn sign_batch(
+        sequence: u64,
+        requests: &[Request],
+        committee: &Committee,
+        keys: &OwnKeys,
+    ) -> Batch {
+        let header = BatchHeader {
+            owner: ValidatorIndex(0),
+            incarnation: Default::default(),
+            sequence,
+            parent: Digest::ZERO,
+            clearance_head: Digest::ZERO,
+        };
+        Batch::sign(header, requests, committee.get_ledger_id(), &keys.secret)
+    }
+
+    /// Returns a data directory whose log has `LOG_BYTES` of batches, and then `Started(7)`.
+    fn create_long_log(consortium: &TestConsortium, keys: &OwnKeys) -> tempfile::TempDir {
+        let (committee, directory) = (&consortium.committee, tempfile::tempdir().unwrap());
+        let content = TestConsortium::build_content(0, &vec![0; PAYLOAD_BYTES]);
+        let requests = [consortium.sign_request(0, &content)];
+        let records = (0..(LOG_BYTES / PAYLOAD_BYTES) as u64)
+            .map(|sequence| Record::Batch(sign_batch(sequence, &requests, committee, keys)))
+            .chain([Record::State(StateRecord::Started(7))]);
+        let path = directory.path().join(DataDirectory::VOTE_LOG_DIRECTORY);
+        let mut log = VoteLog::create(Disk::default(), &path, &keys.storage).unwrap();
+        log.rotate(records.map(|record| record.encode())).unwrap();
+        directory
+    }
+
+    #[test]
+    fn key_rotation_loads_no_batch_of_a_sealed_set() {
+        let consortium = TestConsortium::new(4, 1);
+        let committee = consortium.change_validator_set(Height(1), &[0, 1, 2, 3]).0.committee;
+        let [keys, next_keys] = [SecretKey::generate(), consortium.validator_keys[0].clone()]
+            .map(|secret| OwnKeys::new(secret, &committee));
+        let directory = create_long_log(&consortium, &keys);
+        replace_log_key(directory.path(), &committee, &keys.storage, &next_keys.storage).unwrap();
+        let (log, records) =
+            recover_log(&Disk::default(), directory.path(), &committee, &next_keys, &Cut::new(4))
+                .unwrap();
+        assert_eq!(records.unwrap(), [Record::State(StateRecord::Started(7))]);
+        // The new file holds every record that the rotation has loaded.
+        let file_bytes = log.get_file_bytes() as usize;
+        assert!(file_bytes < PAYLOAD_BYTES, "the rotation loaded {file_bytes} bytes");
+    }
+
+    #[test]
+    #[should_panic(expected = "bytes of batches in memory")]
+    fn start_without_a_ledger_does_not_load_the_whole_log() {
+        let consortium = TestConsortium::new(4, 1);
+        let committee = &consortium.committee;
+        let keys = OwnKeys::new(consortium.validator_keys[0].clone(), committee);
+        let directory = create_long_log(&consortium, &keys);
+        let (_, records) =
+            recover_log(&Disk::default(), directory.path(), committee, &keys, &Cut::new(4))
+                .unwrap();
+        let loaded_bytes: usize = records.unwrap().iter().map(|it| it.encode()[1].len()).sum();
+        assert!(
+            loaded_bytes < LOG_BYTES,
+            "the start holds {loaded_bytes} bytes of batches in memory"
+        );
+    }
 
     #[test]
     fn start_keeps_no_committed_batch_in_memory() {
         let TestConsortium { committee, validator_keys, .. } = TestConsortium::new(4, 1);
         let keys = OwnKeys::new(validator_keys[0].clone(), &committee);
-        let batches = [0, 1, 2].map(|sequence| {
-            let header = BatchHeader {
-                owner: ValidatorIndex(0),
-                incarnation: Default::default(),
-                sequence,
-                parent: Digest::ZERO,
-                clearance_head: Digest::ZERO,
-            };
-            Batch::sign(header, &[], committee.get_ledger_id(), &keys.secret)
-        });
+        let batches = [0, 1, 2].map(|sequence| sign_batch(sequence, &[], &committee, &keys));
         let cut: Cut =
             decode(&encode(&vec![Some(*batches[1].get_id()), None, None, None])).unwrap();
         let mut records = Vec::from(batches.map(Record::Batch));
@@ -230,7 +292,7 @@ mod tests {
 
             write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &next_key.secret).unwrap();
             if is_interrupted {
-                replace_log_key(path, &key.storage, &next_key.storage).unwrap();
+                replace_log_key(path, &committee, &key.storage, &next_key.storage).unwrap();
             }
             DataDirectory::open(path).unwrap().load_keys(&committee).unwrap();
             assert_eq!(open_log(next_key).1, Some(vec![record.clone()]));

@@ -36,6 +36,11 @@ impl KeySuccession {
         self.0.drain(..self.0.len().saturating_sub(MAX_ROTATION_COUNT));
     }
 
+    /// Returns whether the last rotation names `key` as its new key. It verifies no signature.
+    pub fn ends_with_key(&self, key: PublicKey) -> bool {
+        self.0.last().is_some_and(|(successor, _)| successor.0 == key)
+    }
+
     /// Returns the last key that valid signatures link to `known_key`, or else `known_key`.
     pub fn find_latest_key(&self, ledger_id: &Digest, known_key: PublicKey) -> PublicKey {
         self.0.iter().take(MAX_ROTATION_COUNT).fold(known_key, |key, (successor, signature)| {

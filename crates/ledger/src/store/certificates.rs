@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::block_codec::HEADER_BYTES;
 use super::fingerprints::Fingerprint;
-use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage};
+use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage, names_other_key_or_version};
 use super::record_file::RecordFile;
 use crate::file_system::{BLOCK_BYTES, check_file_readable, has_content};
 use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
@@ -35,13 +35,16 @@ pub struct Certificates {
     pub sparse_file: SparseFile,
     head_file: RecordFile,
     interval_bytes: u64,
-    /// Authenticates erased records, so that an editor cannot remove a certificate unnoticed.
-    erasure_key: StorageKey,
+    erasure_key: ErasureKey,
     /// The number of sparse records that were durable at the checkpoint that recovery loaded.
     checkpoint_count: u64,
     /// `None` until recovery ends.
     writer: Mutex<Option<Writer>>,
 }
+
+/// Authenticates erased records and placeholders, so that an editor cannot remove a certificate unnoticed.
+#[derive(Debug)]
+struct ErasureKey(StorageKey);
 
 /// Heights increase. Power loss and repairs can leave erased records, which readers skip.
 #[derive(Debug, Clone)]
@@ -123,6 +126,55 @@ pub fn edit_heads(
     Ok(())
 }
 
+/// Durably authenticates the erased records and placeholders of the closed ledger in `directory` with
+/// `next_key` instead of `key`. It changes no other record, so it can be repeated after a crash.
+pub fn replace_erasure_key(
+    directory: &Path,
+    committee: &Committee,
+    key: &StorageKey,
+    next_key: &StorageKey,
+) -> io::Result<()> {
+    if !names_other_key_or_version(directory, next_key)? {
+        return Ok(());
+    }
+    let (key, next_key) = (ErasureKey::new(key), ErasureKey::new(next_key));
+    let path = directory.join(CERTIFICATE_FILE);
+    let reader = RecordFile::open_read_only(&path, get_content_bytes(committee))?;
+    let writer = RecordFile::open(&Disk::default(), &path, get_content_bytes(committee))?;
+    for index in reader.skip_holes(0..reader.count_records()?) {
+        if ignore_damage(reader.read_value::<StoredHead>(index))?.is_some() {
+            continue;
+        }
+        let record = reader.read_from_device(index..index + 1)?;
+        for build_record in [ErasureKey::build_erased_record, ErasureKey::build_placeholder] {
+            if record == build_record(&key, &reader, index) {
+                writer.write_record(index, &build_record(&next_key, &reader, index))?;
+            }
+        }
+    }
+    writer.sync_data()
+}
+
+impl ErasureKey {
+    fn new(key: &StorageKey) -> Self {
+        Self(key.derive_key("kiravale/erased-certificate/v2", &()))
+    }
+
+    /// No [`StoredHead`] decodes from it.
+    fn build_erased_record(&self, file: &RecordFile, index: u64) -> Vec<u8> {
+        let mut record = self.0.compute_mac(index, &[]).to_vec();
+        record.resize(file.get_record_bytes(), u8::MAX);
+        record
+    }
+
+    /// Readers without the key see a missing record.
+    fn build_placeholder(&self, file: &RecordFile, index: u64) -> Vec<u8> {
+        let mut record = self.0.compute_mac(index, &[b"placeholder"]).to_vec();
+        record.resize(file.get_record_bytes(), 0);
+        record
+    }
+}
+
 impl StoredHead {
     pub fn is_valid(&self, committee: &Committee) -> bool {
         self.head.verify(committee).is_ok()
@@ -185,7 +237,7 @@ impl Certificates {
             sparse_file: SparseFile(open_file(CERTIFICATE_FILE)?.into()),
             head_file: open_file(HEAD_FILE)?,
             interval_bytes: options.certificate_interval_bytes,
-            erasure_key: options.key.derive_key("kiravale/erased-certificate/v2", &()),
+            erasure_key: ErasureKey::new(&options.key),
             checkpoint_count,
             writer: Mutex::new(None),
         })
@@ -491,18 +543,12 @@ impl Certificates {
         self.sparse_file.0.write_record(index, &self.build_erased_record(index))
     }
 
-    /// No [`StoredHead`] decodes from it.
     fn build_erased_record(&self, index: u64) -> Vec<u8> {
-        let mut record = self.erasure_key.compute_mac(index, &[]).to_vec();
-        record.resize(self.sparse_file.0.get_record_bytes(), u8::MAX);
-        record
+        self.erasure_key.build_erased_record(&self.sparse_file.0, index)
     }
 
-    /// Readers without the key see a missing record.
     fn build_placeholder(&self, index: u64) -> Vec<u8> {
-        let mut record = self.erasure_key.compute_mac(index, &[b"placeholder"]).to_vec();
-        record.resize(self.sparse_file.0.get_record_bytes(), 0);
-        record
+        self.erasure_key.build_placeholder(&self.sparse_file.0, index)
     }
 
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {

@@ -43,11 +43,14 @@ pub use appender::{AppendedCommit, PendingCommit};
 pub use block_codec::Corruption;
 pub use catch_up::{ImportError, RangeHeader, VerifiedHeader, VerifiedRange};
 pub use certificate_gaps::CertificateGap;
+pub use certificates::replace_erasure_key;
 pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
-pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
+pub use layout::{
+    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format, read_durable_length,
+};
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};

@@ -67,6 +67,11 @@ impl LedgerScanner {
         let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
         let segments = Segments::new(directory, segment_bytes).with_read_ahead().without_repair();
         let durable_length = layout::read_durable_length(directory)?;
+        // Each sync also stores its certificate in `tail-copy`.
+        let synced_length = match durable_length {
+            None => read_synced_end(directory, &committee)?.map(|end| end.head.end_offset),
+            length => length,
+        };
         let (last, segments) = match synced_end {
             None => (find_last_head(directory, &committee, Height(u64::MAX))?, segments),
             Some(SyncedEnd { head, stream_bytes }) => {
@@ -75,6 +80,17 @@ impl LedgerScanner {
             }
         };
         let end_offset = last.get_end_offset();
+        let mut lost_suffix =
+            last.explain_loss(synced_length.filter(|&it| it > start.offset).unwrap_or(0));
+        if let (None, None) = (&lost_suffix, synced_length)
+            && let offset = end_offset.max(start.offset)
+            && !segments.read_available(offset..offset.saturating_add(1))?.is_empty()
+        {
+            lost_suffix = Some(format!(
+                "the certified blocks end at byte {end_offset}, and later bytes may have been synced: \
+                 durable-length is missing or damaged"
+            ));
+        }
         let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
         let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
         let heads =
@@ -92,7 +108,7 @@ impl LedgerScanner {
             record_sender.send((index, stored.end_offset)).expect("the scanner owns both ends");
             Some(stored)
         });
-        let checked_length = durable_length.filter(|_| start.offset == 0).unwrap_or(0);
+        let checked_length = synced_length.filter(|_| start.offset == 0).unwrap_or(0);
         let gap_finder = GapFinder::new(directory, file, records, checked_length)?;
         let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
         let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(
@@ -102,8 +118,7 @@ impl LedgerScanner {
         Ok(Self {
             segments,
             committee,
-            lost_suffix: last
-                .explain_loss(durable_length.filter(|&it| it > start.offset).unwrap_or(0)),
+            lost_suffix,
             durable_length,
             accepts_torn_writes: false,
             target: last.head,

@@ -4,7 +4,8 @@ use std::fs;
 use std::path::Path;
 
 use kiravale_ledger::{
-    CertificateGap, ImportError, LedgerOptions, LedgerScanner, PlannedReopening,
+    CertificateGap, ImportError, LedgerOptions, LedgerScanner, PlannedReopening, StorageKey,
+    replace_erasure_key,
 };
 use tempfile::TempDir;
 
@@ -266,5 +267,29 @@ fn certificates_that_the_source_lacked_are_no_damage() {
         zero_certificates(&edited, 0, 50);
         repair_ledger(&edited.ledger, &peer);
         assert!(edited.ledger.get_reader().get_damage_log().get_finding_count() > 0);
+    }
+}
+
+#[test]
+fn a_key_rotation_neither_causes_nor_hides_damage_in_a_gap() {
+    let (peer, key, next_key) = (copy_long_gap().0, build_options().key, StorageKey::PUBLIC);
+    for (is_erased, is_edited) in itertools::iproduct!([false, true], [false, true]) {
+        let copy = copy_long_gap().0;
+        if is_erased {
+            repair_ledger(&copy.ledger, &peer);
+        }
+        if is_edited {
+            zero_certificates(&copy, 0, 50);
+        }
+        let directory = copy.close_ledger().0;
+        // A crash before the key file is replaced repeats the call.
+        for _ in 0..2 {
+            replace_erasure_key(directory.path(), &CONSORTIUM.committee, &key, &next_key).unwrap();
+        }
+        let options = LedgerOptions { key: next_key.clone(), ..build_options() };
+        let ledger = open_ledger(directory.path(), options);
+        repair_ledger(&ledger, &peer);
+        let finding_count = ledger.get_reader().get_damage_log().get_finding_count();
+        assert_eq!(finding_count > 0, is_edited, "is_erased: {is_erased}");
     }
 }
