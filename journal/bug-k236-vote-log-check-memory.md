@@ -25,11 +25,19 @@ Two reruns of the pauses peaked at 341 and 442 MiB with no trace of the check, b
 
 **A start** also read every file whole, and each kept record held its file's buffer. It now reads 2 MiB at a time, and keeps no batch that the ledger has
 or that belongs to another validator set. The same test allows 12 MiB for a log of over 48 MiB, and `start_keeps_no_committed_batch_in_memory` covers the filter.
-A key rotation, a conversion from version 1, a start without a ledger and a reconstruction still read the whole log.
+A key rotation uses the same filter, because the retired key has voted only in sealed sets (`key_rotation_loads_no_batch_of_a_sealed_set`).
 
-**With 31 validators** the largest RSS of `slow_validator.toml` [halved](cost-of-the-fixes.md), but two of three runs still exceed 1 GB. That remainder is
-untraced, and has no test; it may be the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
+**Open.** A conversion from version 1, a reconstruction and a start without a ledger still read the whole log. Without a ledger any batch may be the
+last copy, so a fix must load them on demand. `start_without_a_ledger_does_not_load_the_whole_log` is the expected failure.
+
+**With 31 validators** the largest RSS of `slow_validator.toml` [halved](cost-of-the-fixes.md), but two of three runs still exceed 1 GB. We first suspected
+the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
 Two runs with a sampling allocator did not reproduce it, on a machine too busy to carry the load. With 31 and with 10 validators the largest heaps
 were 155 and 170 MiB, and the slow validators' were no larger than the others'. The RSS was about twice the heap.
 On an idle machine, RSS samples of three runs show that only the validator with the slow disk exceeds 1 GB. It grows by about 25 MB/s, levels off near
 1.1 GB, and falls to 0.6 GB after the fault. No other exceeded 0.8 GB.
+
+**A likely cause.** We ran the store alone with the blocks of `store_benchmark`, at 28 MB/s and with 200 ms per fsync, once. It sustained 17 MB/s: each checkpoint
+of 128 MiB took 8 s, and blocked a commit for 7 s. A checkpoint syncs its files one after another, and after each MiB. A validator keeps receiving batches meanwhile,
+which fits the growth of 25 MB/s; we did not confirm that with a heap profile. No fix was tried, since fewer fsyncs affect latency and need measurements at full load.
+`checkpoints_on_a_slow_disk_sustain_the_peak_load` counts the fsyncs, and is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** The manual gives the remedy: `remove-validator`, and a new proposal with new keys. No code changed.
 
-**Test.** None.
+**Test.** `test_a_mistyped_address_is_corrected_by_removal_and_new_keys` runs the remedy under the same member name. It passed at its first run.
 
 **Cost.** New keys and two more proposals.

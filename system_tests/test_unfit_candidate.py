@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from system_tests.support import Devnet
+from system_tests.support import Devnet, wait_until
 from system_tests.test_set_changes import (
     get_set_number,
     occupy_address,
@@ -17,20 +17,24 @@ from system_tests.test_set_changes import (
 RUN_ARGUMENTS = ["run", "--data-directory=candidate"]
 
 
+def create_candidate(devnet: Devnet, stack: ExitStack) -> str:
+    """Creates its data directory, and its description in new.toml. Returns its peer address."""
+    address = reserve_address(stack)
+    devnet.run_script(
+        "kiravale keygen new.key; kiravale keygen governance.key\n"
+        "kiravale describe member member-4 --validator-key new.key"
+        f" --governance-key governance.key --peer-address {address}"
+        f" --api-address {reserve_address(stack)} > new.toml\n"
+        "kiravale init --join --data-directory candidate --key new.key\n"
+        """echo 'metrics_listen_address = "127.0.0.1:0"' > candidate/config.toml"""
+    )
+    return address
+
+
 @pytest.fixture
 def peer_address(new_devnet: Devnet) -> Iterator[str]:
-    """Creates the candidate's data directory, and its description in new.toml."""
     with ExitStack() as stack:
-        address = reserve_address(stack)
-        new_devnet.run_script(
-            "kiravale keygen new.key; kiravale keygen governance.key\n"
-            "kiravale describe member member-4 --validator-key new.key"
-            f" --governance-key governance.key --peer-address {address}"
-            f" --api-address {reserve_address(stack)} > new.toml\n"
-            "kiravale init --join --data-directory candidate --key new.key\n"
-            """echo 'metrics_listen_address = "127.0.0.1:0"' > candidate/config.toml"""
-        )
-        yield address
+        yield create_candidate(new_devnet, stack)
 
 
 def start_refusing_candidate(devnet: Devnet, stack: ExitStack, expected_cause: str) -> None:
@@ -96,3 +100,21 @@ def test_a_clock_that_is_ahead(new_devnet: Devnet) -> None:
     path.write_text('{"clock_offset_ms": 60000}')
     with ExitStack() as stack:
         start_refusing_candidate(new_devnet, stack, "ahead of")
+
+
+def test_a_mistyped_address_is_corrected_by_removal_and_new_keys(
+    new_devnet: Devnet, peer_address: str
+) -> None:
+    devnet = new_devnet
+    with ExitStack() as stack:
+        stack.enter_context(occupy_address(peer_address))
+        start_refusing_candidate(devnet, stack, peer_address)
+        devnet.pass_proposal("propose remove-validator member-4", [0, 1, 2])
+    devnet.run_script("rm -r candidate new.key governance.key")
+    with ExitStack() as stack:
+        create_candidate(devnet, stack)
+        stack.enter_context(devnet.start_command("serving metrics", *RUN_ARGUMENTS))
+        devnet.pass_proposal("propose add-validator new.toml", [0, 1, 2])
+        wait_until(lambda: "member-4: active" in devnet.run_script("kiravale governance list"))
+        wait_for_set(devnet, 1)
+        devnet.wait_until_voting(4)

@@ -3,9 +3,9 @@
 use std::io::ErrorKind;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kiravale_ledger::{Ledger, LedgerOptions, PendingCommit, SkipReason};
+use kiravale_ledger::{FileFault, FileOperation, Ledger, LedgerOptions, PendingCommit, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Digest, Position};
+use kiravale_types::{Digest, Envelope, Position, Request, RequestId, Signature};
 
 use crate::support::*;
 
@@ -226,4 +226,39 @@ fn cached_blocks_keep_no_batch_alive() {
     });
     test.commit_blocks(1);
     assert_eq!(batch_slices.map(|bytes| bytes.is_unique()), [true; 3]);
+}
+
+/// The load and the disk are those of `workloads/slow_validator.toml`. Commits wait in memory once two
+/// intervals of blocks follow a running checkpoint.
+#[test]
+#[should_panic(expected = "a checkpoint needs over 23 consecutive fsyncs")]
+fn checkpoints_on_a_slow_disk_sustain_the_peak_load() {
+    const PEAK_BYTES_PER_MS: u64 = 28_000;
+    const FSYNC_MS: u64 = 200;
+    let checkpoint_interval_bytes = 2 * LedgerOptions::default().checkpoint_interval_bytes;
+    let max_count = checkpoint_interval_bytes / PEAK_BYTES_PER_MS / FSYNC_MS;
+    let directory = tempfile::tempdir().unwrap();
+    let options = LedgerOptions { checkpoint_interval_bytes, ..LedgerOptions::default() };
+    let mut ledger = open_ledger(directory.path(), options);
+    // With an empty range it only counts the calls.
+    let (path, call_indexes) = (directory.path().join("index"), max_count..max_count);
+    let counter = FileFault { path, operation: FileOperation::Sync, call_indexes }.inject_fault();
+    let content = TestConsortium::build_content(0, &[7; 500]);
+    let client = CONSORTIUM.client_keys[0].get_public_key();
+    let mut envelope =
+        Envelope::new(*CONSORTIUM.committee.get_ledger_id(), client, &content).unwrap();
+    // The store verifies no signature.
+    let mut requests = (0u128..).map(|number| {
+        envelope.request_id = RequestId(number.to_be_bytes());
+        Request::assemble(&envelope, &Signature([0; 64]), &content.payload).unwrap()
+    });
+    while ledger.get_reader().get_byte_count() < checkpoint_interval_bytes {
+        let requests: Vec<_> = requests.by_ref().take(560).collect();
+        let state =
+            ledger.build(&build_draft(&ledger.get_chain_state(), &requests)).unwrap().unwrap();
+        ledger.commit(&certify_state(&state)).unwrap();
+    }
+    drop(ledger);
+    assert!(directory.path().join("index/checkpoint").exists());
+    assert!(!counter.has_failed_call(), "a checkpoint needs over {max_count} consecutive fsyncs");
 }
