@@ -369,7 +369,9 @@ fn restore_refuses_an_edit_in_the_last_sector_of_a_finished_backup() -> Result<(
     let mut bytes = fs::read(&path)?;
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(path, bytes)?;
-    assert_contains(&workspace.run_failing_command(RESTORE), "cannot copy");
+    let message = workspace.run_failing_command(RESTORE);
+    assert_contains(&message, "cannot copy");
+    assert_contains(&message, "backup-finished");
     let get = "get --position 0 --genesis backup/genesis.json --from backup";
     assert_contains(&workspace.run_failing_command(get), "backup-finished");
     fs::remove_file(workspace.get_path("backup/backup-finished"))?;
@@ -438,6 +440,65 @@ fn a_shorter_source_does_not_complete_a_backup_that_has_lost_its_end() -> Result
         assert_eq!(parse_entry_count(&workspace.run_command(full_backup)), count);
         assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
     }
+    Ok(())
+}
+
+/// Returns a workspace with a finished `backup`, and the number of its entries.
+fn create_finished_backup() -> (Workspace, u64) {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &[]);
+    let output = workspace.run_command("backup --data-directory later/data --output backup");
+    (workspace, parse_entry_count(&output))
+}
+
+/// Damages `durable-length` and the last certificate of `backup`.
+fn damage_backup_end(workspace: &Workspace) -> Result<()> {
+    workspace.write_file("backup/ledger/head", "");
+    for name in ["durable-length", "certificates"] {
+        let path = workspace.get_path("backup/ledger").join(name);
+        let mut bytes = fs::read(&path)?;
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_finished_backup_needs_its_durable_length() -> Result<()> {
+    let (workspace, count) = create_finished_backup();
+    damage_backup_end(&workspace)?;
+    assert_readers_refuse(&workspace, "backup", "no valid durable-length");
+    for name in ["segments/00000000.segment", "certificates", "tail-copy", "durable-length"] {
+        fs::remove_file(workspace.get_path("backup/ledger").join(name))?;
+    }
+    assert_readers_refuse(&workspace, "backup", "no valid durable-length");
+    workspace.run_command("backup --data-directory later/data --output backup");
+    assert_eq!(parse_entry_count(&workspace.run_command(&format!("{VERIFY} backup"))), count);
+    Ok(())
+}
+
+#[test]
+fn tail_copy_shows_the_end_of_a_ledger_without_durable_length() -> Result<()> {
+    let (workspace, count) = create_finished_backup();
+    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    damage_backup_end(&workspace)?;
+    assert_contains(&workspace.run_failing_command(&format!("{VERIFY} backup")), "durable bytes");
+    let get = format!("get --position {} --genesis backup/genesis.json --from backup", count - 1);
+    workspace.run_command(&get);
+    assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
+    Ok(())
+}
+
+#[test]
+fn uncertified_bytes_are_a_loss_if_no_file_states_the_synced_length() -> Result<()> {
+    let (workspace, count) = create_finished_backup();
+    for name in ["backup-finished", "ledger/tail-copy"] {
+        fs::remove_file(workspace.get_path("backup").join(name))?;
+    }
+    workspace.write_file("backup/ledger/durable-length", "damaged");
+    assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
+    damage_backup_end(&workspace)?;
+    assert_readers_refuse(&workspace, "backup", "may have been synced");
     Ok(())
 }
 
