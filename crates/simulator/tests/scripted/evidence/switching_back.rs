@@ -139,13 +139,16 @@ fn validator_whose_files_are_edited_while_it_runs_signs_no_match_from_memory() {
 /// T3: every proposer holds a Match of `a` from before the damage. A seal would be aborted at once.
 #[test]
 fn damage_withdraws_an_earlier_match() {
-    run_with_ready_peers(|script, [a, b, _, _]| {
-        script.report_damage(a, (0..0).into());
-        drop_matches(script, |_| true);
-        require_bft_mode(script, b, BlockerReason::Damaged, a)?;
-        assert_eq!(script.read_status(b).epoch, Epoch(0));
-        Ok(())
-    });
+    // A damaged leader proposes no seal in any case, so each validator is the damaged one in turn.
+    for (a, b) in [(0, 1), (1, 2), (2, 3), (3, 0)] {
+        run_with_ready_peers(|script, _| {
+            script.report_damage(a, (0..0).into());
+            drop_matches(script, |_| true);
+            require_bft_mode(script, b, BlockerReason::Damaged, a)?;
+            assert_eq!(script.read_status(b).epoch, Epoch(0));
+            Ok(())
+        });
+    }
 }
 
 /// S1: the check passes, but the damage was found after it had read that part.
