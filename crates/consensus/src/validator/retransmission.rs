@@ -74,11 +74,13 @@ impl Validator {
     }
 
     pub(super) fn handle_peer_connected(&mut self, peer: ValidatorIndex) {
-        let Context { env, lanes, .. } = &mut self.context;
-        // A download that fills the link makes connections fail.
-        if !env.peers.get_heartbeat(peer).is_some_and(|it| it.flow.is_downloading) {
-            self.retransmission.assistance[peer.as_usize()] = Assistance::default();
+        // A download that fills the link makes connections fail, so it keeps its interval and gets only
+        // the head, which may have been lost.
+        match self.context.env.peers.get_heartbeat(peer).filter(|it| it.flow.is_downloading) {
+            Some(heartbeat) => self.send_head_above(peer, heartbeat.height),
+            None => self.retransmission.assistance[peer.as_usize()] = Assistance::default(),
         }
+        let Context { env, lanes, .. } = &mut self.context;
         self.recovery.send_query(env, peer);
         lanes.announce_held(env, Recipient::One(peer), Duration::ZERO);
         // All validators send these for each connection, which would fill a slow link for seconds.
@@ -128,11 +130,16 @@ impl Validator {
         }
         let interval = (2 * interval).clamp(RESEND_TIMEOUT, max_interval);
         *last = Assistance { sent_at: now, height: chain.get_height(), interval };
-        if let Some(head) = chain.get_head().filter(|head| head.header.height > heartbeat.height) {
-            env.send(Recipient::One(from), Message::Head(head.clone()));
-        }
+        self.send_head_above(from, heartbeat.height);
         is_instance_behind
             && (!heartbeat.is_download_only() || interval == MAX_DOWNLOAD_ASSIST_INTERVAL)
+    }
+
+    fn send_head_above(&mut self, peer: ValidatorIndex, height: Height) {
+        let Context { env, chain, .. } = &mut self.context;
+        if let Some(head) = chain.get_head().filter(|head| head.header.height > height) {
+            env.send(Recipient::One(peer), Message::Head(head.clone()));
+        }
     }
 
     pub(super) fn resend_instance_messages(&mut self, recipient: Recipient) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Message, Phase, TermLength};
+use kiravale_consensus::{Event, Message, Phase, TermLength};
 use kiravale_simulator::{Disk, Packet, Settings};
 use kiravale_types::{Digest, Epoch, Signed, ValidatorIndex, View, Vote, VoteKind};
 
@@ -168,5 +168,29 @@ fn false_barrier_vote_delays_a_start_only_until_the_next_honest_answer() {
         assert_eq!(script.read_status(a).phase, Phase::Starting);
         script.release_packets(|packet| packet.source == c);
         script.wait_for_phase(a, Phase::Voting)
+    });
+}
+
+/// D1: a full send queue reports its loss only to the sender, so `a` repeats no query. The ledger is
+/// idle, so no later head replaces the lost ones.
+#[test]
+fn lost_heads_are_resent_to_a_downloading_peer_when_the_transport_reports_the_loss() {
+    run_bft(|script| {
+        let [a, peers @ ..] = script.assign_roles();
+        script.kill_node(a);
+        script.require_progress(&peers)?;
+        script.drop_packets(move |packet| {
+            packet.destination == a && !matches!(packet.get_message(), Some(Message::Heartbeat(_)))
+        });
+        script.start_node(a)?;
+        script.run_for(Duration::from_secs(3))?;
+        assert_eq!(script.read_status(a).phase, Phase::Starting);
+        script.drop_packets(|_| false);
+        for peer in peers {
+            script.push_event(peer, Event::PeerConnected(ValidatorIndex(a as u16)));
+        }
+        script.run_for(Duration::from_secs(2))?;
+        assert_eq!(script.read_status(a).phase, Phase::Voting);
+        Ok(())
     });
 }
