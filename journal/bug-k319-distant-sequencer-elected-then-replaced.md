@@ -15,5 +15,5 @@ cannot exclude one that is near a quorum. Only a voter checks the choice, for a 
 real processes, no switch followed the restarts.
 
 **Cost.** A near validator with recent aborts now precedes a distant one without any. One that is near q − f validators but far from a
-quorum can still be elected and replaced, if every faster one has more recent aborts. The reports cannot distinguish it from a fast
-validator whose links f others have lengthened.
+quorum could still be elected and replaced, because the reports cannot distinguish it from a fast validator whose links f others have
+lengthened. Since K323's fix it excludes itself. `rolling_restart_elects_no_sequencer_that_is_near_only_f_others` fails without that.

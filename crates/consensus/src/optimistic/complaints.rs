@@ -13,10 +13,12 @@ use kiravale_types::{
 use crate::chain::Chain;
 use crate::environment::Environment;
 use crate::instance::Context;
+use crate::peers::is_peer_slow;
 use crate::policy::{
     BUILDS_PER_COMMIT, COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, MAX_COMPLAINT_DELAY,
     SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
 };
+use crate::switch_policy::can_replace_slow_sequencer;
 use crate::{Message, Recipient, tally};
 
 /// F5: since when the oldest uncommitted work of each kind has been pending.
@@ -92,9 +94,10 @@ impl Complaints {
 
     fn is_sequencer_slow(&mut self, context: &Context, sequencer: ValidatorIndex) -> bool {
         let (env, height) = (&context.env, context.chain.get_height());
-        let sync_duration = env.peers.get_sync_duration(sequencer).unwrap_or_default();
         let since = self.slow_since.unwrap_or((env.get_time(), height));
-        let is_slow = env.timing.is_disk_slow(sync_duration) || env.peers.are_links_slow(sequencer);
+        let committed = context.chain.get_committed();
+        let is_slow = is_peer_slow(env, sequencer)
+            && can_replace_slow_sequencer(env.get_committee(), committed, sequencer);
         self.slow_since = is_slow.then_some(since);
         self.slow_since.is_some_and(|(time, start_height)| {
             time + SLOW_DISK_TIMEOUT <= env.get_time()

@@ -3,17 +3,15 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
-
 use super::Peers;
 use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
 use crate::flow::BacklogMeter;
 use crate::policy::{
     CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
-    NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, PROCESSING_MARGIN,
-    SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, SYNCS_PER_COMMIT,
-    TARGET_BACKLOG, UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
+    NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
+    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
 
 pub(crate) struct Timing {
@@ -132,23 +130,4 @@ impl Timing {
         };
         self.block_interval = compute_median(alive().map(get_interval)).min(MAX_PACING_INTERVAL);
     }
-}
-
-impl Peers {
-    /// A1: returns whether `sequencer` is so far from a quorum that BFT mode would be faster. It compares
-    /// an unloaded round trip with current ones, so load alone does not make the links slow.
-    pub fn are_links_slow(&self, sequencer: ValidatorIndex) -> bool {
-        let round_trips = self.alive.iter().map(|peer| 2 * self.get_link_delay(sequencer, peer));
-        let heartbeats = self.alive.iter().filter_map(|peer| self.get_heartbeat(peer));
-        let reports = heartbeats.map(|it| Duration::from_micros(it.quorum_round_trip_us.into()));
-        select_lowest(round_trips, self.quorum)
-            .zip(select_lowest(reports, self.quorum - 1))
-            .is_some_and(|(round_trip, common)| is_round_trip_slow(round_trip, common))
-    }
-}
-
-/// A1, S5: returns whether a sequencer with `round_trip` would be slower than BFT mode, in which a quorum
-/// has `common_round_trip`.
-pub(crate) fn is_round_trip_slow(round_trip: Duration, common_round_trip: Duration) -> bool {
-    round_trip > common_round_trip * 3 / 2 + PROCESSING_MARGIN
 }

@@ -30,11 +30,13 @@ pub(crate) use self::observation::Observation;
 use self::own_ledger::{OwnLedger, RereadCauses};
 use self::seal::is_min_duration_over;
 pub(crate) use self::seal::is_seal_acceptable;
+pub(crate) use self::sequencer_choice::can_replace_slow_sequencer;
 use self::sequencer_choice::choose_sequencer;
 pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
+use crate::peers::compute_election_penalty;
 use crate::policy::CHECK_LEAD_TIME;
 use crate::{DamageReport, Message, Recipient};
 
@@ -283,13 +285,11 @@ impl SwitchPolicy {
         }
         statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
             && !self.has_objection(committed);
-        // S5: a slow disk delays every vote as a long link does.
-        let sync_duration = env.backlog.get_sync_duration(env.get_time());
-        let disk_delay = sync_duration * u32::from(env.timing.is_disk_slow(sync_duration));
+        let penalty = compute_election_penalty(env);
         let round_trips = env
             .get_committee()
             .iter_validators()
-            .map(|peer| env.peers.get_round_trip(peer) + disk_delay);
+            .map(|peer| env.peers.get_round_trip(peer) + penalty);
         statement.round_trips_ms =
             round_trips.map(|time| time.as_millis().try_into().unwrap_or(u16::MAX)).collect();
         self.own_match = Some(statement.clone());

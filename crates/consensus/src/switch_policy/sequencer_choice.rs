@@ -19,16 +19,35 @@ pub(super) fn choose_sequencer(
     let has_slow_links =
         find_slow_candidates(&round_trips, committee.get_quorum(), committee.get_fault_limit());
     let get_rank = |&candidate: &usize| {
-        let record = &parent.validators[matches[candidate].signer.as_usize()];
         let latency = predict_latency(&round_trips, candidate, committee.get_quorum());
-        (
-            record.conduct.conviction_count,
-            has_slow_links[candidate],
-            record.abort_backoff.get_level(parent.header.timestamp),
-            latency,
-        )
+        (get_precedence(parent, matches[candidate].signer, has_slow_links[candidate]), latency)
     };
     matches[(0..size).min_by_key(get_rank).expect("a seal has a quorum of statements")].signer
+}
+
+/// A1: returns whether [`choose_sequencer`] would prefer another validator to a slow `sequencer`, if that
+/// one is fast. It reads only committed state, so no false report prevents a complaint.
+pub(crate) fn can_replace_slow_sequencer(
+    committee: &Committee,
+    state: &ChainState,
+    sequencer: ValidatorIndex,
+) -> bool {
+    let mut candidates = super::iter_unsuspended(state);
+    // If every quorum of candidates includes the slow one, `find_slow_candidates` finds none.
+    let is_excludable = candidates.clone().count() > committee.get_quorum();
+    let get_rank =
+        |candidate| get_precedence(state, candidate, is_excludable && candidate == sequencer);
+    candidates.any(|other| other != sequencer && get_rank(other) <= get_rank(sequencer))
+}
+
+/// Returns the criteria that precede the predicted latency. The lowest value is preferred.
+fn get_precedence(state: &ChainState, candidate: ValidatorIndex, is_slow: bool) -> impl Ord {
+    let record = &state.validators[candidate.as_usize()];
+    (
+        record.conduct.conviction_count,
+        is_slow,
+        record.abort_backoff.get_level(state.header.timestamp),
+    )
 }
 
 /// Returns, per candidate, whether A1 would replace it for slow links even if any f of them were fast.

@@ -253,6 +253,22 @@ impl Script {
         nodes.iter().try_for_each(|&node| self.start_node(node))
     }
 
+    /// Restarts each of `nodes` after an outage that aborts optimistic mode, and waits for its return.
+    pub fn restart_in_turn(&mut self, nodes: &[NodeId]) -> Outcome {
+        nodes.iter().try_for_each(|&node| {
+            self.restart_after_power_loss(&[node], Duration::from_secs(4))?;
+            self.wait_for_optimistic_mode()
+        })
+    }
+
+    /// Requires that the current optimistic epoch lasts for 10 s, and then drains the clients.
+    pub fn require_stable_sequencer(&mut self) -> Outcome {
+        let epoch = self.read_status(0).epoch;
+        self.run_for(Duration::from_secs(10))?;
+        assert_eq!(self.read_status(0).epoch, epoch, "the elected sequencer was replaced");
+        self.drain_clients()
+    }
+
     pub fn sign<T: Signable>(&self, signer: NodeId, body: T) -> Signed<T> {
         self.get_consortium().sign(body, ValidatorIndex(signer as u16))
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kiravale_simulator::{LinkFaults, NodeId};
+use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, LinkFaults, NodeId};
 
-use crate::script::{Script, run_bft, run_optimistic};
+use crate::script::{Script, run_bft, run_optimistic, run_with_settings};
 
 /// Sets the round trip of every link of `slow_nodes`.
 fn set_round_trip(script: &mut Script, slow_nodes: &[NodeId], round_trip: Duration) {
@@ -106,9 +106,8 @@ fn rolling_restart_elects_no_sequencer_with_slow_links() {
     }
 }
 
-/// S5 omits a suspended validator from a quorum's round trip, and A1 counts it.
+/// A1, S5: the seal has no statement of the suspended validator, which completes the near quorum.
 #[test]
-#[should_panic(expected = "the elected sequencer was replaced")]
 fn sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced() {
     run_optimistic(|script| {
         let [distant, suspended, a, b] = script.assign_roles();
@@ -124,4 +123,102 @@ fn sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced() {
         assert_eq!(script.read_status(distant).epoch, epoch, "the elected sequencer was replaced");
         script.drain_clients()
     });
+}
+
+/// A1, S5: the other candidates have no more aborts than the sequencer.
+#[test]
+fn sequencer_that_becomes_slow_beside_a_suspended_validator_is_replaced_once() {
+    run_optimistic(|script| {
+        let [suspended, peers @ ..] = script.assign_roles();
+        script.set_request_rate(5.0);
+        crate::suspended_rejoin::suspend_validator(script, suspended, &peers)?;
+        let ([.., sequencer], epoch) = (script.assign_roles(), script.read_status(0).epoch);
+        set_round_trip(script, &[sequencer], Duration::from_millis(200));
+        script.run_for(Duration::from_secs(30))?;
+        assert_eq!(script.read_status(0).epoch.0, epoch.0 + 2);
+        assert_ne!(script.get_sequencer(0), Some(sequencer));
+        script.drain_clients()
+    });
+}
+
+/// S5: every candidate has one abort, so the predicted latency decides.
+#[test]
+fn distant_validator_with_equal_aborts_is_not_elected_beside_a_suspended_validator() {
+    run_optimistic(|script| {
+        let [distant, suspended, a, b] = script.assign_roles();
+        set_round_trip(script, &[distant], Duration::from_millis(200));
+        script.set_request_rate(5.0);
+        crate::suspended_rejoin::suspend_validator(script, suspended, &[distant, a, b])?;
+        script.restart_in_turn(&[distant, a, b])?;
+        assert_ne!(script.get_sequencer(a), Some(distant));
+        script.require_stable_sequencer()
+    });
+}
+
+/// A1, S5: three of seven validators are near each other, and only one of them is near the other four.
+#[test]
+fn rolling_restart_elects_no_sequencer_that_is_near_only_f_others() {
+    run_with_settings(
+        7,
+        |_| {},
+        |script| {
+            script.wait_for_optimistic_mode()?;
+            let faults =
+                LinkFaults { added_delay: Duration::from_millis(100), ..LinkFaults::default() };
+            script.set_link_faults(&[0, 1], &[3, 4, 5, 6], faults);
+            script.set_link_faults(&[3, 4, 5, 6], &[0, 1], faults);
+            script.set_request_rate(5.0);
+            script.restart_in_turn(&[2, 3, 4, 5, 6])?;
+            script.require_stable_sequencer()
+        },
+    );
+}
+
+/// An open bug. With over f validators that are slow or suspended, S5 excludes none of the slow ones.
+#[test]
+#[should_panic(expected = "the elected sequencer was replaced")]
+fn sequencer_that_is_elected_among_over_f_slow_or_suspended_validators_is_not_replaced() {
+    run_with_settings(
+        7,
+        |_| {},
+        |script| {
+            script.wait_for_optimistic_mode()?;
+            set_round_trip(script, &[0, 1], Duration::from_millis(200));
+            script.set_request_rate(5.0);
+            crate::suspended_rejoin::suspend_validator(script, 6, &[0, 1, 2, 3, 4, 5])?;
+            script.restart_in_turn(&[2, 3, 4, 5])?;
+            script.require_stable_sequencer()
+        },
+    );
+}
+
+/// An open bug. Connections that lose their queued packets stall until the transport's shortest silence
+/// timeout. The simulator has no transport, so the script blocks new packets for that long.
+#[test]
+#[should_panic(expected = "commits resume more than 5 s after the round trip ended")]
+fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
+    const SILENCE_TIMEOUT: Duration = Duration::from_millis(3400);
+    for failed_node in 0..4 {
+        run_optimistic(|script| {
+            let mut nodes = script.list_nodes();
+            script.set_request_rate(2.0);
+            for round_trip_ms in (500..=12_000).step_by(500) {
+                set_round_trip(script, &nodes, Duration::from_millis(round_trip_ms));
+                script.run_for(Duration::from_secs(2))?;
+            }
+            script.run_for(Duration::from_secs(30))?;
+            script.set_link_faults(&nodes, &nodes, LinkFaults::BLOCKED);
+            script.kill_node(nodes.remove(failed_node));
+            let ended_at = script.get_now();
+            script.run_for(SILENCE_TIMEOUT)?;
+            set_round_trip(script, &nodes, Duration::ZERO);
+            script.require_commit(&nodes, COMMIT_RESUME_TIMEOUT)?;
+            let delay = script.get_now() - ended_at;
+            assert!(
+                delay <= COMMIT_RESUME_TIMEOUT,
+                "commits resume more than 5 s after the round trip ended: delay is {delay:?}"
+            );
+            Ok(())
+        });
+    }
 }

@@ -73,6 +73,20 @@ fn slow_disk_aborts_once_and_only_at_the_sequencer() {
     }
 }
 
+/// A1, S5: after the restarts, only the validator with the slow disk has caused no abort.
+#[test]
+fn rolling_restart_elects_no_sequencer_that_is_replaced_for_its_disk() {
+    for fsync_delay in [40, 75, 200].map(Duration::from_millis) {
+        run_optimistic(|script| {
+            let [slow, fast @ ..] = script.assign_roles();
+            set_fsync_delay(script, &[slow], fsync_delay)?;
+            script.set_request_rate(5.0);
+            script.restart_in_turn(&fast)?;
+            script.require_stable_sequencer()
+        });
+    }
+}
+
 /// The last sync of `a` is slow. The leader's disk then hangs, so the report of `a` is the q-th lowest.
 #[test]
 fn past_slow_sync_extends_no_timeout() {
