@@ -14,3 +14,8 @@ of all validators keeps nobody out, and f liars decide nothing.
 **Test.** `test_unfit_candidate.py`. Each of its four tests failed before. `test_a_validator_that_boots_a_year_ahead_is_not_ready` already passed.
 
 **Cost.** One round of status calls. The candidate cannot know of a firewall. K311 added the API address, and K312 replaced the lower bound with the block clock.
+
+**Open.** `test_one_fault_is_tolerated_after_a_match` is expected to fail if the approved address refuses connections: the candidate is added, and
+nothing commits once another validator stops. It passes with an open port. A candidate that dials itself would pass a firewall on its host and fail
+behind some NATs, so a fix needs its peers to dial it before the seal, which changes the protocol. A port that is taken after the Match has no test of its
+own, because the seal follows within seconds and a test would race with it.

@@ -11,3 +11,7 @@
 **Test.** `an_outdated_follower_gets_a_gap_as_one_range`.
 
 **Cost.** Such a follower holds the gap in memory. As with validators of 0.2.0, it cannot pass one of over 1 GiB or 12 MiB of block headers.
+
+**Open.** That release refuses a longer range, and its replica is ready in any case in which it has no block to apply, so we found no fix in the validators.
+`an_outdated_follower_passes_a_gap_that_exceeds_the_limits_of_a_range` is expected to fail. It sends that release's requests to a validator's responder, and passes the
+same ledger before its certificates are erased. Its 80,000 empty blocks exceed the limit of the headers, which spares CI a file of 1 GiB. It runs no binary of 0.2.0.

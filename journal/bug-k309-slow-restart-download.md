@@ -18,4 +18,8 @@ also fetch a gap of up to 128 blocks, which gave a median of 4.0 s in 12 restart
 0.7 to 3.9 s in 13 of 15 restarts, and 5.0 and 5.8 s in the others, which we did not trace. Ten later ones took at most 2.1 s. The second took
 4.5 to 4.9 s in four restarts. Before K9's fix, 2 of 8 exceeded 5 s.
 
+`test_commits_resume_within_5_s_of_a_restart_beside_a_hung_validator` is the expected failure of the second case. Emulated links lack TCP's handshake and slow
+start, and took 2.7 to 4.2 s at 350 ms. So it uses a round trip of 1 s, at which the six remaining sequential round trips exceed the limit on any machine: 6.1 to 7.6 s in
+ten runs, against about 2 s for a commit without a restart. Without its gap of 1 MB they took 5.5 to 6.2 s, so it mainly measures the links, the start-up query and the commit.
+
 **Cost.** None known.

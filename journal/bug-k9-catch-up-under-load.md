@@ -114,3 +114,7 @@ All bytes received, divided by the gap, in single runs at 300 ms on a saturated 
 
 **What remains.** A start costs about 2 MB whatever the gap: 90 links with post-quantum handshakes, their probes, and each peer's certificates. So all
 traffic exceeds twice a gap of a few MB. A validator that falls behind while it votes keeps its frequent heartbeats, because it must detect a silent sequencer.
+
+`test_a_start_among_31_validators_receives_at_most_twice_its_gap` is expected to fail. A proxy counts the TCP and UDP payloads that reach the peer port until the gap of 100 KB is closed
+and each peer was heard. That gave 0.50 to 0.78 MB in ten runs, and 0.16 to 0.17 MB with four validators, with which the test passes. Its links have no delay, so the start is short.
+A first version also forwarded loopback's probes of 45 KB, and failed even with four validators.

@@ -1,4 +1,4 @@
-"""An open bug. Only `pytest.fail` counts as the expected failure."""
+"""Open bugs. Only `pytest.fail` counts as the expected failure."""
 
 import json
 import socket
@@ -13,6 +13,8 @@ import pytest
 from system_tests.support import Devnet, wait_until
 
 ROUND_TRIP_S = 0.6
+# Emulated links lack the round trips of TCP's handshake and slow start, so theirs is longer (K309).
+EMULATED_ROUND_TRIP_MS = 1000
 RECOVERY_LIMIT_S = 5
 
 
@@ -61,6 +63,13 @@ def move_behind_proxies(devnet: Devnet, stack: ExitStack, validator: int) -> Non
         threading.Thread(target=run_proxy, args=(listener,), daemon=True).start()
 
 
+def check_first_commit(devnet: Devnet) -> None:
+    start = time.monotonic()
+    devnet.submit_record("LC-1", "x")
+    if (duration_s := time.monotonic() - start) > RECOVERY_LIMIT_S:
+        pytest.fail(f"the first commit follows the start by {duration_s:.1f} s")
+
+
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 11 round trips")
 def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(tmp_path: Path) -> None:
     devnet = Devnet(tmp_path)
@@ -79,7 +88,24 @@ def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(tmp_path:
         for validator in range(2):
             stack.enter_context(devnet.run_validator(validator))
         stack.enter_context(devnet.run_validator(3))
-        start = time.monotonic()
+        check_first_commit(devnet)
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 6 round trips")
+def test_commits_resume_within_5_s_of_a_restart_beside_a_hung_validator(tmp_path: Path) -> None:
+    devnet = Devnet(tmp_path)
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        devnet.stop_devnet_validator(3)
+        for _ in range(10):
+            devnet.submit_record("LC-1", "x" * 100_000)
+    links = {peer: {"delay_ms": EMULATED_ROUND_TRIP_MS / 2} for peer in range(4)}
+    for validator in range(4):
+        path = devnet.get_data_directory(validator) / "faults.json"
+        path.write_text(json.dumps({"network": {"links": links}}))
+    with ExitStack() as stack:
+        for validator in range(3):
+            stack.enter_context(devnet.run_validator(validator))
         devnet.submit_record("LC-1", "x")
-        if (duration_s := time.monotonic() - start) > RECOVERY_LIMIT_S:
-            pytest.fail(f"the first commit follows the start by {duration_s:.1f} s")
+        stack.enter_context(devnet.pause_validators(2))
+        stack.enter_context(devnet.run_validator(3))
+        check_first_commit(devnet)

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from system_tests.support import Devnet, wait_until
+from system_tests.support import TIMEOUT_S, Devnet, wait_until
 from system_tests.test_set_changes import (
     get_set_number,
     occupy_address,
@@ -118,3 +118,45 @@ def test_a_mistyped_address_is_corrected_by_removal_and_new_keys(
         wait_until(lambda: "member-4: active" in devnet.run_script("kiravale governance list"))
         wait_for_set(devnet, 1)
         devnet.wait_until_voting(4)
+
+
+@pytest.mark.parametrize(
+    "is_firewalled",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, strict=True, reason="nobody dials a candidate (K297)"
+            ),
+        ),
+    ],
+)
+def test_one_fault_is_tolerated_after_a_match(
+    new_devnet: Devnet, peer_address: str, is_firewalled: bool
+) -> None:
+    devnet = new_devnet
+    if is_firewalled:
+        # It listens and can dial, but the approved address refuses its peers' connections.
+        address = peer_address.replace("127.0.0.1", "127.0.0.2")
+        devnet.run_script(f"""echo 'peer_listen_address = "{address}"' >> candidate/config.toml""")
+    devnet.pass_proposal("propose add-validator new.toml", [0, 1, 2])
+    prefix = ("bash", "-c", ': > candidate.log; exec "$0" "$@" 2> >(tee candidate.log)')
+
+    def is_match_withheld() -> bool:
+        log = (devnet.working_directory / "candidate.log").read_text()
+        return bool(re.search(f"withholding the Match.*{peer_address}", log))
+
+    with devnet.start_command("serving metrics", *RUN_ARGUMENTS, prefix=prefix):
+        wait_until(lambda: get_set_number(devnet, 0) == 1 or is_match_withheld())
+        if is_firewalled and get_set_number(devnet, 0) == 0:
+            return
+        wait_for_set(devnet, 1)
+        devnet.stop_devnet_validator(3)
+        # The expected failure waits for the whole timeout, which is twice the promised recovery.
+        options = f"--timeout-s {10 if is_firewalled else TIMEOUT_S // 2} --payload x"
+        command = f"kiravale submit --kind letter_of_credit --trade-id LC-1 {options}"
+        output = devnet.run_script(f"{command} 2>&1 || true")
+        if "has no certificate yet" in output:
+            pytest.fail("nothing commits after one of five validators has stopped")
+        assert "of 5 validators" in output

@@ -26,13 +26,17 @@ fn create_source(fixture: &TestConsortium, block_count: u64, has_gap: bool) -> (
     (0..block_count).for_each(|_| commit_block(fixture, &mut ledger, 1, 2000));
     ledger.get_syncer().sync().unwrap();
     if has_gap {
-        let path = directory.path().join("certificates");
-        let mut bytes = fs::read(&path).unwrap();
-        let end = bytes.len() - 2000;
-        bytes[2000..end].fill(0);
-        fs::write(path, bytes).unwrap();
+        erase_inner_certificates(&directory);
     }
     (ledger, directory)
+}
+
+fn erase_inner_certificates(directory: &TempDir) {
+    let path = directory.path().join("certificates");
+    let mut bytes = fs::read(&path).unwrap();
+    let end = bytes.len() - 2000;
+    bytes[2000..end].fill(0);
+    fs::write(path, bytes).unwrap();
 }
 
 /// Imports downloaded ranges until the ledger reaches `target_height` or fails.
@@ -157,4 +161,61 @@ async fn an_outdated_follower_gets_a_gap_as_one_range() {
         };
         assert_eq!(header.verify(&fixture.committee).unwrap().has_tail(), has_tail);
     }
+}
+
+/// Requests ranges as a follower of 0.2.0 does, which silently discards one with a tail, and returns
+/// the height that it reaches.
+async fn follow_without_tails(
+    fixture: &TestConsortium,
+    source: &Ledger,
+    target_height: Height,
+) -> Height {
+    let responder = spawn_responder(fixture, source, &CoreHandle::new(Default::default()));
+    let key = fixture.validator_keys[1].get_public_key();
+    let (mut start_offset, mut height) = (0, Height(0));
+    while height < target_height {
+        let query = Query::Header { start_offset, byte_count: 1 };
+        let frame = encode(&Request { query, ..build_header_request(0) });
+        let answer = responder.answer_follower(key, &frame).await.unwrap();
+        let Response::Header { header, .. } = decode(&answer).unwrap() else {
+            panic!("expected a range header");
+        };
+        start_offset += header.byte_count;
+        let range = header.verify(&fixture.committee).unwrap();
+        if range.has_tail() {
+            break;
+        }
+        height = range.get_head().header.height;
+    }
+    height
+}
+
+/// An open bug (K299). A range has at most 1 GiB, and 12 MiB of block headers. This gap exceeds the
+/// second limit, which takes less disk space.
+#[tokio::test]
+#[should_panic(expected = "the follower stops at the gap")]
+async fn an_outdated_follower_passes_a_gap_that_exceeds_the_limits_of_a_range() {
+    let fixture = TestConsortium::new(4, 1);
+    let (mut source, directory) = create_source(&fixture, 0, false);
+    let (mut parent, target_height) = (source.get_chain_state().head, Height(80_000));
+    for height in 1..=target_height.0 {
+        let draft = BlockDraft {
+            parent,
+            epoch: Epoch(0),
+            timestamp: Timestamp(height),
+            inputs: BlockInputs::default(),
+            batches: Vec::new(),
+            voted_hash: None,
+        };
+        let state = source.build(&draft).unwrap().unwrap();
+        parent = state.head;
+        if height % 200 == 0 {
+            source.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
+        }
+    }
+    source.get_syncer().sync().unwrap();
+    assert_eq!(follow_without_tails(&fixture, &source, target_height).await, target_height);
+    erase_inner_certificates(&directory);
+    let height = follow_without_tails(&fixture, &source, target_height).await;
+    assert_eq!(height, target_height, "the follower stops at the gap");
 }
