@@ -9,5 +9,6 @@
 **Fix.** Without a quorum, readiness names that cause.
 
 **Test.** `readiness_blames_no_clock_without_a_quorum`.
+We later undid the fix, and the test failed: readiness blames the clock.
 
 **Cost.** None.

@@ -9,6 +9,7 @@
 **Fix.** A follower without a protocol version gets the whole gap as one range, as it did from its own release.
 
 **Test.** `an_outdated_follower_gets_a_gap_as_one_range`.
+We later undid the fix, and the test failed: the range has a tail.
 
 **Cost.** Such a follower holds the gap in memory. As with validators of 0.2.0, it cannot pass one of over 1 GiB or 12 MiB of block headers.
 

@@ -9,5 +9,6 @@
 **Fix.** Each id is tried as the opening row at most once. The next row then opens the file, and the main pass reports the conflict.
 
 **Test.** `test_a_conflict_of_the_opening_row_fails_only_that_row`.
+We later undid the fix, and the test failed: the command does not end within 240 s.
 
 **Cost.** One look-up for each such row.

@@ -11,5 +11,6 @@ With it, `restore` refuses all damage. Backups of earlier releases have no such 
 
 **Test.** `restore_refuses_an_edit_in_the_last_sector_of_a_finished_backup`. K277's test builds an interrupted backup
 from a finished one, so it now also removes that file.
+We later undid the fix, and the test failed: `restore` exits with 0.
 
 **Cost.** One empty file. An operator must remove it to use `tail-copy`.
