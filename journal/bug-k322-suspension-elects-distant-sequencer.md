@@ -7,11 +7,9 @@ Commits continued. bf8be8d keeps that sequencer, and does not switch.
 
 **Cause.** The election omits suspended validators from a quorum's round trip, and the complaint of K293 counts them.
 
-**Fix.** Nobody complains about a slow sequencer that the election would prefer to a fast validator. The condition reads only committed suspensions,
-convictions and aborts, so no false report keeps a sequencer in office. K323 has the other half of the fix.
+**Fix.** That of K323: the distant validator applies the complaint's measure to itself, and declares itself slow.
 
 **Test.** `sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced` was an expected failure.
 `sequencer_that_becomes_slow_beside_a_suspended_validator_is_replaced_once` guards the complaint.
 
-**Cost.** With f suspended validators, a slow sequencer stays until another candidate has no more recent aborts. Each expires in 10 minutes.
-It also stays while every other candidate has more convictions. The deadline applies in both cases.
+**Cost.** See K323.

@@ -267,9 +267,6 @@ pub const MAX_OBSERVATION_WINDOW: Duration = ms(600_000);
 /// S5: a candidate multiplies its own delays by this before it applies the thresholds of A1, so that
 /// jitter near a threshold does not replace it after its election.
 pub const CANDIDATE_DELAY_FACTOR: f64 = 1.25;
-/// S5: a slow candidate adds this multiple of its delay to its round trips. The shortest slow sync then
-/// exceeds the threshold for slow links, if the other validators are up to 400 ms apart.
-pub const ELECTION_PENALTY_FACTOR: u32 = 32;
 /// S4: the minimum duration of a BFT epoch, doubled by each recent abort.
 pub const BASE_EPOCH_DURATION: Duration = ms(500);
 /// The limit of that doubling.

@@ -45,7 +45,8 @@ pub struct LedgerMatch {
     pub checked_at: Timestamp,
     /// Whether every validator has kept up for its observation window: the statement is a Ready.
     pub is_ready: bool,
-    /// The signer's measured round trip to each validator.
+    /// The signer's measured round trip to each validator. Its own entry is nonzero if it would be a slow
+    /// sequencer (S5).
     pub round_trips_ms: Vec<u16>,
 }
 

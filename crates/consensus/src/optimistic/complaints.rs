@@ -96,8 +96,8 @@ impl Complaints {
         let (env, height) = (&context.env, context.chain.get_height());
         let since = self.slow_since.unwrap_or((env.get_time(), height));
         let committed = context.chain.get_committed();
-        let is_slow = is_peer_slow(env, sequencer)
-            && can_replace_slow_sequencer(env.get_committee(), committed, sequencer);
+        let is_slow =
+            is_peer_slow(env, sequencer) && can_replace_slow_sequencer(committed, sequencer);
         self.slow_since = is_slow.then_some(since);
         self.slow_since.is_some_and(|(time, start_height)| {
             time + SLOW_DISK_TIMEOUT <= env.get_time()

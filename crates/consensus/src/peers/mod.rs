@@ -10,7 +10,7 @@ use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 
 use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::{compute_median, select_lowest};
-pub(crate) use self::slowness::{compute_election_penalty, is_peer_slow, is_round_trip_slow};
+pub(crate) use self::slowness::{is_own_candidacy_slow, is_peer_slow, is_round_trip_slow};
 pub(crate) use self::timing::Timing;
 use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
 use crate::{Config, FlowReport, Heartbeat, Parameters};

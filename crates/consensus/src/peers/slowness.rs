@@ -6,7 +6,7 @@ use kiravale_types::ValidatorIndex;
 
 use super::{Peers, select_lowest};
 use crate::environment::Environment;
-use crate::policy::{CANDIDATE_DELAY_FACTOR, ELECTION_PENALTY_FACTOR, PROCESSING_MARGIN};
+use crate::policy::{CANDIDATE_DELAY_FACTOR, PROCESSING_MARGIN};
 
 /// A1: returns whether to complain about `sequencer`. It compares an unloaded round trip with current
 /// ones, so load alone does not make the links slow.
@@ -17,16 +17,9 @@ pub(crate) fn is_peer_slow(env: &Environment, sequencer: ValidatorIndex) -> bool
         || peers.are_links_slow(round_trip, Peers::get_current_quorum_round_trip)
 }
 
-/// S5: returns what this validator adds to the round trips in its Match, so that it is not elected only to
-/// be replaced. S5 can exclude at most f validators, so the penalty grows with the delay.
-pub(crate) fn compute_election_penalty(env: &Environment) -> Duration {
-    let delay = env.backlog.get_sync_duration(env.get_time()).max(env.timing.quorum_round_trip);
-    delay * ELECTION_PENALTY_FACTOR * u32::from(is_own_candidacy_slow(env))
-}
-
-/// Returns whether [`is_peer_slow`] holds or nearly holds for this validator, under the current load or
+/// S5: returns whether [`is_peer_slow`] holds or nearly holds for this validator, under the current load or
 /// without any. False reports cannot make it hold for the honest validator that is fastest by a measure.
-fn is_own_candidacy_slow(env: &Environment) -> bool {
+pub(crate) fn is_own_candidacy_slow(env: &Environment) -> bool {
     let scale_delay = |delay: Duration| delay.mul_f64(CANDIDATE_DELAY_FACTOR);
     let (peers, current) = (&env.peers, env.timing.quorum_round_trip);
     let unloaded = peers.get_unloaded_quorum_round_trip(peers.own_index).unwrap_or_default();

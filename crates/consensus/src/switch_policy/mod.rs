@@ -36,7 +36,7 @@ pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::environment::Environment;
-use crate::peers::compute_election_penalty;
+use crate::peers::is_own_candidacy_slow;
 use crate::policy::CHECK_LEAD_TIME;
 use crate::{DamageReport, Message, Recipient};
 
@@ -285,13 +285,17 @@ impl SwitchPolicy {
         }
         statement.is_ready = self.observation.get_longest_remaining(env, committed).is_zero()
             && !self.has_objection(committed);
-        let penalty = compute_election_penalty(env);
+        // S5: a slow disk delays every vote as a long link does.
+        let sync_duration = env.backlog.get_sync_duration(env.get_time());
+        let disk_delay = sync_duration * u32::from(env.timing.is_disk_slow(sync_duration));
         let round_trips = env
             .get_committee()
             .iter_validators()
-            .map(|peer| env.peers.get_round_trip(peer) + penalty);
+            .map(|peer| env.peers.get_round_trip(peer) + disk_delay);
         statement.round_trips_ms =
             round_trips.map(|time| time.as_millis().try_into().unwrap_or(u16::MAX)).collect();
+        statement.round_trips_ms[env.config.own_index.as_usize()] =
+            is_own_candidacy_slow(env).into();
         self.own_match = Some(statement.clone());
         let signed = env.sign(statement);
         env.send(Recipient::All, Message::Match(signed.clone()));

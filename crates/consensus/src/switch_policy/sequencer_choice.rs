@@ -6,7 +6,7 @@ use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex}
 
 use crate::peers::{is_round_trip_slow, select_lowest};
 
-/// Chooses among the validators with the fewest convictions, then without slow links, then with the
+/// Chooses among the validators with the fewest convictions, then that are not slow, then with the
 /// fewest recent aborts. `matches` holds one statement per candidate,
 /// in order, each with one round trip per validator.
 pub(super) fn choose_sequencer(
@@ -20,24 +20,24 @@ pub(super) fn choose_sequencer(
         find_slow_candidates(&round_trips, committee.get_quorum(), committee.get_fault_limit());
     let get_rank = |&candidate: &usize| {
         let latency = predict_latency(&round_trips, candidate, committee.get_quorum());
-        (get_precedence(parent, matches[candidate].signer, has_slow_links[candidate]), latency)
+        let is_slow = has_slow_links[candidate] || is_declared_slow(&matches[candidate]);
+        (get_precedence(parent, matches[candidate].signer, is_slow), latency)
     };
     matches[(0..size).min_by_key(get_rank).expect("a seal has a quorum of statements")].signer
 }
 
+/// Returns whether the signer expects that A1 would replace it, which its round trip to itself states.
+/// A false denial does not prevent that replacement.
+fn is_declared_slow(statement: &Signed<LedgerMatch>) -> bool {
+    statement.body.round_trips_ms.get(statement.signer.as_usize()).is_some_and(|&ms| ms > 0)
+}
+
 /// A1: returns whether [`choose_sequencer`] would prefer another validator to a slow `sequencer`, if that
 /// one is fast. It reads only committed state, so no false report prevents a complaint.
-pub(crate) fn can_replace_slow_sequencer(
-    committee: &Committee,
-    state: &ChainState,
-    sequencer: ValidatorIndex,
-) -> bool {
-    let mut candidates = super::iter_unsuspended(state);
-    // If every quorum of candidates includes the slow one, `find_slow_candidates` finds none.
-    let is_excludable = candidates.clone().count() > committee.get_quorum();
-    let get_rank =
-        |candidate| get_precedence(state, candidate, is_excludable && candidate == sequencer);
-    candidates.any(|other| other != sequencer && get_rank(other) <= get_rank(sequencer))
+pub(crate) fn can_replace_slow_sequencer(state: &ChainState, sequencer: ValidatorIndex) -> bool {
+    let precedence = get_precedence(state, sequencer, true);
+    super::iter_unsuspended(state)
+        .any(|other| other != sequencer && get_precedence(state, other, false) < precedence)
 }
 
 /// Returns the criteria that precede the predicted latency. The lowest value is preferred.

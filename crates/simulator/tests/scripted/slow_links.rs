@@ -118,6 +118,7 @@ fn sequencer_that_is_elected_beside_a_suspended_validator_is_not_replaced() {
             script.restart_after_power_loss(&[node], Duration::from_secs(4))?;
             script.wait_for_optimistic_mode()?;
         }
+        assert_ne!(script.get_sequencer(a), Some(distant));
         let epoch = script.read_status(distant).epoch;
         script.run_for(Duration::from_secs(10))?;
         assert_eq!(script.read_status(distant).epoch, epoch, "the elected sequencer was replaced");
@@ -141,7 +142,7 @@ fn sequencer_that_becomes_slow_beside_a_suspended_validator_is_replaced_once() {
     });
 }
 
-/// S5: every candidate has one abort, so the predicted latency decides.
+/// S5: every candidate has one abort.
 #[test]
 fn distant_validator_with_equal_aborts_is_not_elected_beside_a_suspended_validator() {
     run_optimistic(|script| {
@@ -174,9 +175,8 @@ fn rolling_restart_elects_no_sequencer_that_is_near_only_f_others() {
     );
 }
 
-/// An open bug. With over f validators that are slow or suspended, S5 excludes none of the slow ones.
+/// S5: every quorum of candidates includes a distant one, so the round trips in the seal exclude none.
 #[test]
-#[should_panic(expected = "the elected sequencer was replaced")]
 fn sequencer_that_is_elected_among_over_f_slow_or_suspended_validators_is_not_replaced() {
     run_with_settings(
         7,
