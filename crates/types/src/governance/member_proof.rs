@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry, RuleVersion};
+use super::{
+    GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry, RuleVersion, SetMember,
+};
 use crate::committee::compute_quorum;
 use crate::limits::MAX_KEY_REPLACEMENT_COUNT;
 use crate::{
@@ -18,6 +20,10 @@ use crate::{
 };
 
 /// What a registry keeps to find the entries of each proof.
+///
+/// A set's hash covers only its keys, so a verifier that lacks later set changes accepts a head of
+/// any set with the same keys, and judges all entries up to it by the earlier set. The *base set* is
+/// the earliest for which that can happen: none of its validator keys is revoked.
 #[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ProofIndex {
     /// The entries that authorized each client and governance key that is not in the genesis file.
@@ -26,12 +32,14 @@ pub(super) struct ProofIndex {
     /// that is withdrawn.
     proposals: BTreeMap<Position, (Authorization, BTreeMap<String, Authorization>)>,
     /// The entries that removed members of the current set, and so lowered the quorum.
-    pub(super) removals: Vec<Authorization>,
+    removals: Vec<Authorization>,
     /// The keys that a quorum has approved for a member, counting withdrawn approvals.
     reservations: Arc<BTreeMap<PublicKey, String>>,
-    /// The members that a proof can show as removed during the current set, executed or not.
-    pub(super) provable_removals: BTreeSet<String>,
-    /// Like `reservations`, for approvals that are a quorum only after `provable_removals`.
+    /// The members that a proof can show as removed since the base set began, executed or not.
+    provable_removals: BTreeSet<String>,
+    /// The members of the current set that are not in the base set.
+    added_members: BTreeSet<String>,
+    /// Like `reservations`, for approvals that are a quorum only without those two kinds of member.
     /// [`RuleVersion::Second`] ignores them.
     reduced_quorum_reservations: Arc<BTreeMap<PublicKey, String>>,
 }
@@ -159,15 +167,32 @@ impl Registry {
 
     /// Returns the fewest approvals that [`verify_member_proof`] accepts at the next position.
     fn compute_min_proof_quorum(&self) -> usize {
+        let ProofIndex { provable_removals, added_members, .. } = &self.proof_index;
         let members = self.members.iter().filter(|member| {
+            let name = &member.validator.name;
             member.index.is_some()
-                && !self.proof_index.provable_removals.contains(&member.validator.name)
+                && !provable_removals.contains(name)
+                && !added_members.contains(name)
         });
         compute_quorum(members.count().max(1))
     }
 }
 
 impl ProofIndex {
+    /// Records a seal at which the members of `previous_set` were replaced by those of `next_set`.
+    pub(super) fn start_next_set(&mut self, previous_set: &[SetMember], next_set: &[SetMember]) {
+        self.removals.clear();
+        let is_added = |member: &&SetMember| self.added_members.contains(&member.name);
+        let base_keys: BTreeSet<_> =
+            previous_set.iter().filter(|it| !is_added(it)).map(|it| it.keys.public_key).collect();
+        let added = next_set.iter().filter(|it| !base_keys.contains(&it.keys.public_key));
+        self.added_members = added.map(|member| member.name.clone()).collect();
+        if next_set.len() - self.added_members.len() < base_keys.len() {
+            self.added_members.clear();
+            self.provable_removals.clear();
+        }
+    }
+
     /// Returns whether `rules` reserve `key` for a member other than `member`.
     fn is_reserved_for_other(&self, key: &PublicKey, member: &str, rules: RuleVersion) -> bool {
         let reduced_quorum_holder =

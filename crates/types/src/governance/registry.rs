@@ -290,8 +290,9 @@ impl Registry {
     /// previous index, or `None` if its key is new.
     pub fn start_next_set(&mut self) -> Vec<Option<ValidatorIndex>> {
         self.set_number += 1;
-        self.proof_index.removals.clear();
-        self.proof_index.provable_removals.clear();
+        let members = self.members.iter().filter(|member| member.index.is_some());
+        let previous_set: Vec<_> = members.map(|member| member.validator.clone()).collect();
+        self.proof_index.start_next_set(&previous_set, &self.compute_next_set());
         let mut previous_indexes = Vec::new();
         for number in 0..self.members.len() {
             let member = &mut self.members[number];

@@ -12,8 +12,8 @@ pub enum RuleVersion {
     /// `after`, and a damage record is malformed.
     First,
     /// Validator protocol 2: a proof of possession names no role, the registration limit binds a
-    /// quorum (G1), a proposal outlasts the removal of its subject (G2), and only an executed removal
-    /// lowers the quorum that reserves a key (G6).
+    /// quorum (G1), a proposal outlasts the removal of its subject (G2), and only the true quorum
+    /// reserves a key (G6).
     Second,
     /// The rules of every new block.
     Current,

@@ -64,6 +64,27 @@ impl Ledger {
         self.apply_entry(0, Entry::Withdraw(id)).unwrap();
     }
 
+    fn change_set(&mut self, action: Action) {
+        self.pass_action(action).unwrap();
+        self.registry.start_next_set();
+    }
+
+    fn add_member(&mut self) {
+        let key = derive_key(10);
+        self.pass_action(build_addition(&key)).unwrap();
+        self.submit_match(&key, Height(self.location.height.0 - 1)).unwrap();
+        self.registry.start_next_set();
+    }
+
+    /// Returns the positions of all proposals and approvals.
+    fn list_approval_positions(&self) -> Vec<Position> {
+        let entries = self.entries.iter().filter(|entry| {
+            let entry = Entry::decode(entry.request.get_payload());
+            matches!(entry, Ok(Entry::Propose(_) | Entry::Approve(_)))
+        });
+        entries.map(|entry| entry.position).collect()
+    }
+
     fn build_registration(&self, key: &SecretKey, member: usize) -> Action {
         Action::RegisterClient { member: format_name(member), key: self.prove_key(key, member) }
     }
@@ -142,10 +163,7 @@ fn a_quorum_that_withdrawn_removals_reduce_reserves_the_key() {
         let unreserved = derive_key(2);
         ledger.approve_and_withdraw(ledger.build_registration(&unreserved, 3), approval_count - 1);
         ledger.approve_and_withdraw(ledger.build_registration(&client, 3), approval_count);
-        let entries = ledger.entries.iter().filter(|entry| {
-            !matches!(Entry::decode(entry.request.get_payload()), Ok(Entry::Withdraw(_)))
-        });
-        let positions: Vec<_> = entries.map(|entry| entry.position).collect();
+        let positions = ledger.list_approval_positions();
         assert_eq!(ledger.verify_positions(&client, positions.clone()), Some(format_name(3)));
         assert_eq!(ledger.verify_positions(&unreserved, positions), None);
 
@@ -158,6 +176,61 @@ fn a_quorum_that_withdrawn_removals_reduce_reserves_the_key() {
             assert_eq!(ledger.propose_action(2, action).err(), expected, "{member_count} members");
         }
     }
+}
+
+/// Asserts that `approval_count` approvals, and no fewer, reserve a key. A verifier that knows only
+/// set 0 must accept them as a proof if `is_provable_in_first_set`.
+fn assert_reserving_quorum(
+    ledger: &mut Ledger,
+    approval_count: usize,
+    is_provable_in_first_set: bool,
+) {
+    let [unreserved, client] = [1, 2].map(derive_key);
+    ledger.approve_and_withdraw(ledger.build_registration(&unreserved, 3), approval_count - 1);
+    ledger.approve_and_withdraw(ledger.build_registration(&client, 3), approval_count);
+    if is_provable_in_first_set {
+        let positions = ledger.list_approval_positions();
+        assert_eq!(ledger.verify_positions(&client, positions.clone()), Some(format_name(3)));
+        assert_eq!(ledger.verify_positions(&unreserved, positions), None);
+    }
+    ledger.propose_action(2, ledger.build_registration(&unreserved, 2)).unwrap();
+    let registration = ledger.build_registration(&client, 2);
+    assert_eq!(ledger.propose_action(2, registration.clone()), Err(Error::InvalidKey));
+    ledger.rules = RuleVersion::Second;
+    assert_eq!(ledger.propose_action(2, registration).is_ok(), is_provable_in_first_set);
+}
+
+#[test]
+fn a_withdrawn_removal_reduces_the_reserving_quorum_after_a_change_of_addresses() {
+    let mut ledger = Ledger::new(5);
+    ledger.approve_and_withdraw(Action::RemoveValidator { member: format_name(4) }, 4);
+    let action = Action::ChangeAddresses { member: format_name(3), addresses: build_addresses() };
+    ledger.change_set(action);
+    assert_reserving_quorum(&mut ledger, 3, true);
+}
+
+/// The removal of the added member would restore the hash of set 0, also after its rotation.
+#[test]
+fn the_quorum_of_a_set_that_can_recur_reserves_the_key() {
+    for rotates_added_key in [false, true] {
+        let mut ledger = Ledger::new(4);
+        ledger.add_member();
+        if rotates_added_key {
+            let keys = ValidatorKeys::derive(&derive_key(11));
+            ledger.change_set(Action::RotateValidatorKey { member: "new member".into(), keys });
+        }
+        assert_reserving_quorum(&mut ledger, 3, true);
+    }
+}
+
+#[test]
+fn the_quorum_of_a_set_with_a_revoked_key_reserves_no_key() {
+    let mut ledger = Ledger::new(4);
+    ledger.add_member();
+    ledger.approve_and_withdraw(Action::RemoveValidator { member: format_name(1) }, 4);
+    let keys = ValidatorKeys::derive(&derive_key(11));
+    ledger.change_set(Action::RotateValidatorKey { member: format_name(3), keys });
+    assert_reserving_quorum(&mut ledger, 4, false);
 }
 
 #[test]
@@ -193,10 +266,7 @@ fn a_key_that_the_second_rules_registered_has_a_proof_for_one_member() {
     ledger.rules = RuleVersion::Second;
     ledger.approve_and_withdraw(Action::RemoveValidator { member: format_name(0) }, 4);
     ledger.approve_and_withdraw(ledger.build_registration(&client, 3), 3);
-    let entries = ledger.entries.iter().filter(|entry| {
-        !matches!(Entry::decode(entry.request.get_payload()), Ok(Entry::Withdraw(_)))
-    });
-    let positions: Vec<_> = entries.map(|entry| entry.position).collect();
+    let positions = ledger.list_approval_positions();
     ledger.propose_action(2, ledger.build_registration(&client, 2)).unwrap();
     ledger.assert_minimal_proof(&client, 2, 1);
     let member = ledger.verify_positions(&client, positions);
