@@ -43,6 +43,13 @@ class Trade:
         summary = self.devnet.run_json_command("submit", "--file", path, *options)
         return summary["new_count"], summary["existing_count"]
 
+    def submit_for_positions(self, path: str, *options: str) -> list[int]:
+        """Returns the position of each row, in file order."""
+        results_path = self.devnet.working_directory / uuid4().hex
+        self.submit_file(path, f"--results-output={results_path}", *options)
+        results = map(json.loads, results_path.read_text().splitlines())
+        return [it["position"] for it in sorted(results, key=lambda it: it["line"])]
+
     def confirm_rerun(self, path: str) -> tuple[int, int]:
         """Checks that the wholly recorded file at `path` is refused until it is confirmed."""
         for option in ["", "--matching-rows=new"]:
@@ -133,6 +140,60 @@ def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:
     assert trade.list_ambiguous_lines(path) == [2, 3, 5004]
     assert trade.submit_file(path, "--matching-rows=existing") == (5000, 3)
     assert trade.count_entries() == 5003
+
+
+@pytest.mark.parametrize("note", ["a\nb\n", "a\r\nb\n"], ids=ascii)
+def test_a_rerun_reports_the_own_record_of_a_base64_row(trade: Trade, note: str) -> None:
+    payment = {"payload_base64": "AAECAw=="}
+    trade.submit_file(trade.write_json_file(payment, {"payload": "january"}))
+    path = trade.write_json_file({"payload": note}, payment)
+    positions = trade.submit_for_positions(path, "--matching-rows=new")
+    path = trade.write_json_file({"payload": "a\nb\n"}, payment)
+    assert trade.submit_for_positions(path, "--matching-rows=existing") == positions
+
+
+@pytest.mark.parametrize(
+    "payment", [{"payload": "a"}, {"payload": "a\nb"}, {"payload_base64": "AAECAw=="}], ids=ascii
+)
+def test_a_cumulative_file_matches_scoped_records(trade: Trade, payment: dict[str, str]) -> None:
+    rows, positions = [], []
+    for month in ["january", "february", "march"]:
+        rows += [payment, {"payload": month}]
+        path = trade.write_json_file(*rows[-2:])
+        positions += trade.submit_for_positions(path, "--matching-rows=new")
+    for month in ["april", "may"]:
+        rows += [payment, {"payload": month}]
+        path = trade.write_json_file(*rows)
+        assert trade.list_ambiguous_lines(path) == list(range(1, len(positions) + 1))
+        assert trade.submit_file(path, "--matching-rows=existing") == (2, len(positions))
+        rerun_positions = trade.submit_for_positions(path, "--matching-rows=existing")
+        assert rerun_positions[:-2] == positions
+        assert trade.count_entries() == len(rows)
+        positions = rerun_positions
+
+
+@pytest.mark.parametrize("is_further_event", [False, True])
+def test_a_repeated_row_is_refused_if_the_file_lacks_rows_of_the_matching_files(
+    trade: Trade, is_further_event: bool
+) -> None:
+    for month in ["january", "february"]:
+        trade.submit_file(trade.write_file("instalment", month), "--matching-rows=new")
+    rows = [{"payload": it} for it in ["instalment", "february", "instalment"]]
+    options = ["--file", trade.write_json_file(*rows), "--matching-rows=existing"]
+    error = trade.devnet.run_failing_command("submit", *options)
+    [recorded_id] = re.findall(r"line 3: several files .* request_id (\S+)", error)
+    rows[2]["request_id"] = str(uuid4()) if is_further_event else recorded_id
+    trade.submit_file(trade.write_json_file(*rows), "--matching-rows=existing")
+    assert trade.count_entries() == 4 + is_further_event
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a row's content does not give an explicit id"
+)
+def test_a_row_that_has_lost_its_request_id_is_not_recorded_twice(trade: Trade) -> None:
+    trade.submit_file(trade.write_json_file({"payload": "a", "request_id": str(uuid4())}))
+    trade.devnet.run_script(f"kiravale submit --file {trade.write_file('a')} 2>&1 || true")
+    assert trade.count_entries() == 1
 
 
 def test_a_file_that_is_saved_again_or_sorted_is_the_same_file(trade: Trade) -> None:

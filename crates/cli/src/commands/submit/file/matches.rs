@@ -4,6 +4,7 @@ mod by_text;
 mod forms;
 mod opening;
 mod released_copies;
+mod scoped_records;
 
 use std::fmt;
 use std::io::{self, Write};
@@ -133,6 +134,10 @@ impl<'a> Matches<'a> {
             matches.match_rows_by_text(&lookup, input).await?;
         } else if file.rows.iter().any(|row| row.has_derived_id) {
             matches.match_rows_by_id(&lookup).await?;
+            if !matches.records_foreign_rows() && matches.may_match_scoped_record(input)? {
+                matches.states.fill(RowState::Absent);
+                matches.match_rows_by_text(&lookup, input).await?;
+            }
         }
         // A copy that had text in place of Base64 has another exclusion in its opening row.
         let indexes = Vec::from_iter((0..file.rows.len()).filter(|&it| matches.is_unproven(it)));

@@ -70,19 +70,24 @@ impl Matches<'_> {
         let has_own_record = origins.keys().any(|&id| self.own_rows.is_proven(id));
         let form = self.choose_form(&forms, &origins, has_own_record);
         self.file_id = forms.get_submission_id(form);
-        let mut foreign_ids = HashSet::new();
+        let other_tags = other_tags.into_inner();
+        let (mut foreign_ids, mut scoped_ids) = (HashSet::new(), HashSet::new());
         if !self.records_foreign_rows() {
             foreign_ids = self.find_foreign_ids(lookup, &groups, &forms.explicit_ids).await?;
+            scoped_ids = self.find_scoped_ids(&groups, &foreign_ids);
         } else if !has_own_record {
-            self.check_converted_copies(&groups, other_tags.into_inner())?;
+            self.check_converted_copies(&groups, &other_tags)?;
         }
         for group in &groups {
-            self.assign_records(group, form, &foreign_ids, &forms.explicit_ids);
+            self.assign_records(group, form, &foreign_ids, &scoped_ids, &forms.explicit_ids);
             let own_records =
                 group.records.iter().filter(|it| self.own_rows.is_proven(it.request_id));
             let index = group.rows[0].index;
             self.duplicates
                 .extend(own_records.skip(group.rows.len()).map(|it| (index, it.position)));
+        }
+        if self.meaning == Some(MatchMeaning::Existing) {
+            self.check_scoped_matches(&groups, &scoped_ids, &other_tags)?;
         }
         if !has_own_record {
             self.opening_row = self.choose_opening_row(input, &forms, &HashSet::new())?;
@@ -120,7 +125,7 @@ impl Matches<'_> {
         form.unwrap_or(UNCHANGED_FORM)
     }
 
-    fn records_foreign_rows(&self) -> bool {
+    pub(super) fn records_foreign_rows(&self) -> bool {
         self.meaning == Some(MatchMeaning::New)
     }
 
@@ -128,8 +133,7 @@ impl Matches<'_> {
         !self.own_rows.has_tagged(record.origin.expires_at)
     }
 
-    /// Returns the ids of other files' records that follow from their content. As in any other file,
-    /// a record with a scoped or an explicit id matches no row.
+    /// Returns the ids of other files' records that follow from their content.
     async fn find_foreign_ids(
         &self,
         lookup: &Lookup<'_>,
@@ -163,21 +167,45 @@ impl Matches<'_> {
         group: &TextGroup,
         form: usize,
         foreign_ids: &HashSet<RequestId>,
+        scoped_ids: &HashSet<RequestId>,
         explicit_ids: &HashSet<RequestId>,
     ) {
         let records: HashMap<_, _> = group.records.iter().map(|it| (it.request_id, it)).collect();
-        let is_match =
-            |it: &&RecordedRow| !self.is_foreign(it) || foreign_ids.contains(&it.request_id);
+        let is_match = |it: &&RecordedRow| {
+            !self.is_foreign(it)
+                || foreign_ids.contains(&it.request_id)
+                || scoped_ids.contains(&it.request_id)
+        };
         let mut matches = Vec::from_iter(group.records.iter().filter(is_match));
-        matches.sort_by_key(|it| self.is_foreign(it));
+        matches.sort_by_key(|it| (self.is_foreign(it), scoped_ids.contains(&it.request_id)));
         let match_count = matches.len().min(group.rows.len());
         matches[..match_count].sort_by_key(|it| it.position);
 
         // The bytes of a Base64 row never change, so a text row must not take its record.
         let mut reserved = HashMap::new();
+        let list_ids = |row: &DerivedRow| {
+            [self.file_id.derive_scoped_id(row.request_ids[form]), row.request_ids[form]]
+        };
+        // A copy that mixed line ends has scoped these records with another file id.
+        let mut copy_records = HashMap::<_, VecDeque<_>>::new();
+        if group.rows.iter().any(|it| !it.is_text) {
+            let row_ids: HashSet<_> = group.rows.iter().flat_map(|it| list_ids(it)).collect();
+            for record in group
+                .records
+                .iter()
+                .filter(|it| !self.is_foreign(it) && !row_ids.contains(&it.request_id))
+            {
+                copy_records.entry(record.content).or_default().push_back(record);
+            }
+        }
         for row in group.rows.iter().filter(|it| !it.is_text) {
-            let record = records.get(&row.request_ids[form]).copied().filter(is_match);
-            let record = record.filter(|it| it.content == row.content);
+            let record =
+                list_ids(row).iter().find_map(|id| records.get(id).copied().filter(is_match));
+            let mut record = record.filter(|it| it.content == row.content);
+            if record.is_some_and(|it| self.is_foreign(it)) {
+                record =
+                    copy_records.get_mut(&row.content).and_then(VecDeque::pop_front).or(record);
+            }
             reserved.extend(record.map(|it| (row.index, it)));
         }
         let mut used_ids: HashSet<_> = reserved.values().map(|it| it.request_id).collect();

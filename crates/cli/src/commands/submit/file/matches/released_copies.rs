@@ -70,7 +70,7 @@ impl Matches<'_> {
     pub(super) fn check_converted_copies(
         &self,
         groups: &[TextGroup],
-        other_tags: HashSet<u64>,
+        other_tags: &HashSet<u64>,
     ) -> Result<()> {
         let (mut errors, mut results_by_tag) = (RowErrors::default(), HashMap::new());
         for group in groups {
