@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use super::device::{
-    BLOCK_BYTES, change_blocks, check_file_readable, read_available, read_from_device, write_all,
+    BLOCK_BYTES, change_blocks, check_file_readable, has_content, read_available, read_from_device,
+    write_all,
 };
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
@@ -144,6 +145,29 @@ impl Disk {
             }
             copy.set_length(length)
         })
+    }
+
+    /// Makes a small file of another program durable, with its directory entry. It follows links.
+    pub fn sync_foreign_file(&self, path: &Path) -> io::Result<()> {
+        use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+        // A secret store's file system may have no fsync, and its directory no read permission.
+        let ignore_refusal = |error: io::Error| match error.kind() {
+            InvalidInput | PermissionDenied | ReadOnlyFilesystem => Ok(()),
+            _ => Err(error),
+        };
+        let path = path.canonicalize()?;
+        let content = fs::read(&path)?;
+        let timer = begin_operation(FileOperation::Sync, &path)?;
+        // A failure must not evict the pages, which may be the only copy.
+        File::open(&path)?.sync_all().or_else(ignore_refusal)?;
+        drop(timer);
+        // Only the first fsync after a failed write-back reports it.
+        if !has_content(&path, &content)? {
+            return Err(io::Error::other(format!(
+                "the device does not hold the content of {path:?}"
+            )));
+        }
+        self.sync_parent(&path).or_else(ignore_refusal)
     }
 
     /// Makes the directory entry of `path` durable.
@@ -352,6 +376,10 @@ impl AppendFile for DiskFile {
 
     fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(bytes, 0)
+    }
+
+    fn truncate_file(&self, length: u64) -> io::Result<()> {
+        self.set_length(length)
     }
 
     fn sync_data(&self) -> io::Result<()> {

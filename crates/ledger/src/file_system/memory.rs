@@ -201,6 +201,12 @@ impl AppendFile for MemoryFile {
         self.append_slices(&mut [IoSlice::new(bytes)])
     }
 
+    fn truncate_file(&self, length: u64) -> io::Result<()> {
+        self.file_system.0.lock().count_operation()?;
+        self.inode.lock().truncate_bytes(length as usize);
+        Ok(())
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.file_system.0.lock().count_operation()?.check_sync()?;
         self.inode.lock().mark_synced();

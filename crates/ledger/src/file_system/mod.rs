@@ -99,6 +99,8 @@ pub trait AppendFile {
     fn append_slices(&self, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
     /// Overwrites the start of a file that [`FileSystem::overwrite_file`] opened.
     fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Truncates the file to `length` bytes. No append may follow.
+    fn truncate_file(&self, length: u64) -> io::Result<()>;
     /// Makes the content and the length durable.
     fn sync_data(&self) -> io::Result<()>;
 }

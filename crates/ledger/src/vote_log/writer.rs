@@ -72,7 +72,8 @@ impl<A: AppendFile> FileWriter<A> {
 
     pub fn write_buffer(&mut self) -> io::Result<()> {
         if !self.buffer.is_empty() {
-            self.file.append_slices(&mut [IoSlice::new(&self.buffer)])?;
+            let result = self.file.append_slices(&mut [IoSlice::new(&self.buffer)]);
+            result.inspect_err(|_| self.remove_unsynced_bytes())?;
             self.written_length = self.get_length();
             self.buffer.clear();
         }
@@ -93,10 +94,17 @@ impl<A: AppendFile> FileWriter<A> {
     fn sync_buffer(&mut self) -> io::Result<()> {
         if self.synced_length < self.get_length() {
             self.write_buffer()?;
-            self.file.sync_data()?;
+            self.file.sync_data().inspect_err(|_| self.remove_unsynced_bytes())?;
             self.synced_length = self.written_length;
         }
         Ok(())
+    }
+
+    /// A failed write can leave its sectors unreadable, and recovery cannot tell those from synced ones.
+    fn remove_unsynced_bytes(&self) {
+        if let Err(error) = self.file.truncate_file(self.synced_length) {
+            tracing::warn!(%error, "cannot truncate the vote log to its synced length");
+        }
     }
 
     fn push_record(&mut self, kind: RecordKind, parts: &[Bytes]) {

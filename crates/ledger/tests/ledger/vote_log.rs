@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use kiravale_ledger::{
     Disk, DiskFaults, FileSystem, MemoryFileSystem, Recovery, StorageKey, UnauthenticatedLog,
-    VoteLog, emulate_power_loss,
+    VoteLog, emulate_power_loss, emulate_unreadable_block,
 };
 use proptest::prelude::*;
 
@@ -355,15 +355,64 @@ fn failed_write_or_fsync_poisons_the_log() {
         disk.set_faults(faults);
         // A full disk takes half of the write, so the record must be longer than its padding.
         let record = Bytes::from(vec![1; 3000]);
-        log.append([record.clone()]).unwrap();
+        log.append([record]).unwrap();
         assert!(log.sync().is_err());
         disk.set_faults(none);
         assert!(log.sync().is_err() && log.append(build_record(2)).is_err());
         assert!(log.rotate([build_record(2)]).is_err());
-        let mut expected = vec![build_record(0).concat().into()];
-        expected.extend(faults.is_fsync_failing.then_some(record));
-        assert_eq!(open_log(&disk).1, Recovery::Records(expected));
+        assert_eq!(open_log(&disk).1, build_recovery([0]));
     }
+}
+
+/// Creates a log with the synced record 0, and passes it to `write_tail`. It then makes each sector
+/// after that record's unreadable, and recovers the log.
+fn recover_with_unreadable_tail(write_tail: impl FnOnce(&Disk, &Path, VoteLog)) -> Recovery {
+    let (disk, directory) = (Disk::default(), create_directory());
+    let mut log = VoteLog::create(disk.clone(), directory.path(), KEY).unwrap();
+    log.append(build_record(0)).and_then(|()| log.sync()).unwrap();
+    let synced_length = log.get_file_bytes();
+    write_tail(&disk, directory.path(), log);
+    let path = directory.path().join("000000000001.log");
+    for offset in (synced_length..path.metadata().unwrap().len()).step_by(SECTOR_BYTES) {
+        emulate_unreadable_block(&path, offset).unwrap();
+    }
+    VoteLog::open(Disk::default(), directory.path(), KEY).unwrap().1
+}
+
+#[test]
+fn log_survives_a_failed_write_that_leaves_its_sectors_unreadable() {
+    let none = DiskFaults::default();
+    for faults in
+        [DiskFaults { is_full: true, ..none }, DiskFaults { is_fsync_failing: true, ..none }]
+    {
+        let recovery = recover_with_unreadable_tail(|disk, _, mut log| {
+            log.append(build_record(1)).and_then(|()| log.flush()).unwrap();
+            disk.set_faults(faults);
+            assert!(log.sync().is_err());
+        });
+        assert_eq!(recovery, build_recovery([0]));
+    }
+}
+
+#[test]
+fn unreadable_synced_group_after_an_outdated_sync_mark_loses_the_log() {
+    let recovery = recover_with_unreadable_tail(|_, directory, mut log| {
+        let mark_path = directory.join("sync-mark");
+        let outdated_mark = std::fs::read(&mark_path).unwrap();
+        log.append(build_record(1)).and_then(|()| log.sync()).unwrap();
+        std::fs::write(mark_path, outdated_mark).unwrap();
+    });
+    assert!(matches!(recovery, Recovery::Lost(_)), "{recovery:?}");
+}
+
+/// The files equal those of the previous test, so a fix needs a durable sync mark.
+#[test]
+#[should_panic(expected = "byte 8192 is unreadable")]
+fn log_survives_a_power_loss_that_leaves_an_unsynced_sector_unreadable() {
+    let recovery = recover_with_unreadable_tail(|_, _, mut log| {
+        log.append(build_record(1)).and_then(|()| log.flush()).unwrap();
+    });
+    assert_eq!(recovery, build_recovery([0]));
 }
 
 #[test]
