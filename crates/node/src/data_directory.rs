@@ -227,6 +227,8 @@ impl DataDirectory {
             return Ok(keys);
         };
         let next_keys = OwnKeys::new(next_key, committee);
+        // The vote log is about to depend on the next key. `move_next_key` reports a lasting failure.
+        _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
         replace_log_key(&self.path, committee, &keys.storage, &next_keys.storage)?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_keys.secret.get_public_key());
         let previous_key = self.rotated_key.lock().replace(next_keys.secret.clone());

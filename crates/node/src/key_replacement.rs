@@ -107,6 +107,7 @@ fn read_succession_file(path: &Path) -> Result<KeySuccession> {
 /// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of
 /// both paths.
 fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
+    Disk::default().sync_foreign_file(next_path)?;
     if !key_path.is_symlink() {
         return fs::rename(next_path, key_path);
     }
@@ -137,4 +138,39 @@ fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
 
 fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(all(test, feature = "fault-injection"))]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use kiravale_ledger::{FileFault, FileOperation};
+
+    use super::*;
+
+    #[test]
+    fn old_key_stays_until_the_next_key_is_durable() {
+        // A failed write-back leaves clean pages, so only a read of the device reveals it.
+        for operation in [FileOperation::Sync, FileOperation::Read] {
+            for linked_names in [&[][..], &["next"], &["old", "next"]] {
+                let directory = tempfile::tempdir().unwrap();
+                let [key_path, next_path] = ["old", "next"].map(|name| {
+                    let path = directory.path().join(name);
+                    if linked_names.contains(&name) {
+                        symlink(path.with_extension("target"), &path).unwrap();
+                    }
+                    fs::write(&path, name).unwrap();
+                    path
+                });
+                let path = next_path.canonicalize().unwrap();
+                let fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
+                let result = replace_key_file(&key_path, &next_path);
+                assert!(result.is_err(), "{operation:?} failed, with links {linked_names:?}");
+                assert_eq!(fs::read(&key_path).unwrap(), b"old");
+                drop(fault);
+                replace_key_file(&key_path, &next_path).unwrap();
+                assert_eq!(fs::read(&key_path).unwrap(), b"next");
+            }
+        }
+    }
 }
