@@ -17,3 +17,7 @@ the fix. `the_quorum_of_a_set_with_a_revoked_key_reserves_no_key` guards against
 
 **Cost.** A stricter block rule and one more field in the checkpoint, both within the unreleased version 3. In a consortium that has grown, fewer approvals than
 a quorum reserve a key for the member that its holder named, until an earlier member rotates its validator key or leaves. A key that 0.2.0 registered this way keeps both proofs, as in K40.
+
+**Open.** An `add-validator` that only the earlier set's quorum signed still proves its member name for its governance key, which another member may register later.
+Reserving that key too caused K341, so we undid it. The verifiers could refuse such a proof for a record, but not for a governance entry; we did not try that.
+`an_addition_without_a_quorum_proves_no_member_in_a_recurring_set` is expected to fail.

@@ -35,11 +35,13 @@ pub(super) struct ProofIndex {
     removals: Vec<Authorization>,
     /// The keys that a quorum has approved for a member, counting withdrawn approvals.
     reservations: Arc<BTreeMap<PublicKey, String>>,
-    /// The members that a proof can show as removed since the base set began, executed or not.
+    /// The members that a proof can show as removed during the current set, executed or not.
     provable_removals: BTreeSet<String>,
+    /// The same for a proof that omits the set changes after the base set.
+    base_set_removals: BTreeSet<String>,
     /// The members of the current set that are not in the base set.
     added_members: BTreeSet<String>,
-    /// Like `reservations`, for approvals that are a quorum only without those two kinds of member.
+    /// Like `reservations`, for approvals that are a quorum only without the members of those sets.
     /// [`RuleVersion::Second`] ignores them.
     reduced_quorum_reservations: Arc<BTreeMap<PublicKey, String>>,
 }
@@ -141,21 +143,33 @@ impl Registry {
         member: String,
         entry: Authorization,
     ) {
-        let (quorum, proof_quorum) = (self.get_approval_quorum(), self.compute_min_proof_quorum());
+        let ProofIndex { provable_removals, base_set_removals, added_members, .. } =
+            &self.proof_index;
+        let quorum = self.get_approval_quorum();
+        let proof_quorum = self.compute_quorum_without(provable_removals);
+        let base_set_quorum = self.compute_quorum_without(&(base_set_removals | added_members));
         let is_open = |position| self.proposals.iter().any(|open| open.position == position);
         let index = &mut self.proof_index;
         let (opening, approvals) =
             index.proposals.entry(proposal.position).or_insert((entry, BTreeMap::new()));
         approvals.insert(member, entry);
         let is_provable = approvals.len() >= proof_quorum;
-        if is_provable && let GovernanceAction::RemoveValidator { member } = &proposal.action {
-            index.provable_removals.insert(member.clone());
+        let is_provable_in_base_set = approvals.len() >= base_set_quorum;
+        if let GovernanceAction::RemoveValidator { member } = &proposal.action {
+            index.provable_removals.extend(is_provable.then(|| member.clone()));
+            index.base_set_removals.extend(is_provable_in_base_set.then(|| member.clone()));
         }
+        // f members can be a quorum of the base set, so it reserves only a key whose holder has signed
+        // a proof of possession for that member.
+        let reserves_key = match proposal.action {
+            GovernanceAction::AddValidator { .. } => is_provable,
+            _ => is_provable_in_base_set,
+        };
         if !is_open(proposal.position) {
             let entries =
                 approvals.values().chain([&*opening]).chain(&index.removals).copied().collect();
             index.record_action(&proposal.action, entries);
-        } else if is_provable && let Some((key, member)) = get_granted_key(&proposal.action) {
+        } else if reserves_key && let Some((key, member)) = get_granted_key(&proposal.action) {
             let reservations = match approvals.len() >= quorum {
                 true => &mut index.reservations,
                 false => &mut index.reduced_quorum_reservations,
@@ -165,15 +179,12 @@ impl Registry {
         index.proposals.retain(|&position, _| is_open(position));
     }
 
-    /// Returns the fewest approvals that [`verify_member_proof`] accepts at the next position.
-    fn compute_min_proof_quorum(&self) -> usize {
-        let ProofIndex { provable_removals, added_members, .. } = &self.proof_index;
-        let members = self.members.iter().filter(|member| {
-            let name = &member.validator.name;
-            member.index.is_some()
-                && !provable_removals.contains(name)
-                && !added_members.contains(name)
-        });
+    /// Returns the quorum of the current set without the members in `names`.
+    fn compute_quorum_without(&self, names: &BTreeSet<String>) -> usize {
+        let members = self
+            .members
+            .iter()
+            .filter(|member| member.index.is_some() && !names.contains(&member.validator.name));
         compute_quorum(members.count().max(1))
     }
 }
@@ -182,6 +193,7 @@ impl ProofIndex {
     /// Records a seal at which the members of `previous_set` were replaced by those of `next_set`.
     pub(super) fn start_next_set(&mut self, previous_set: &[SetMember], next_set: &[SetMember]) {
         self.removals.clear();
+        self.provable_removals.clear();
         let is_added = |member: &&SetMember| self.added_members.contains(&member.name);
         let base_keys: BTreeSet<_> =
             previous_set.iter().filter(|it| !is_added(it)).map(|it| it.keys.public_key).collect();
@@ -189,7 +201,7 @@ impl ProofIndex {
         self.added_members = added.map(|member| member.name.clone()).collect();
         if next_set.len() - self.added_members.len() < base_keys.len() {
             self.added_members.clear();
-            self.provable_removals.clear();
+            self.base_set_removals.clear();
         }
     }
 

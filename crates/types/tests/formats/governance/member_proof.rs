@@ -233,6 +233,41 @@ fn the_quorum_of_a_set_with_a_revoked_key_reserves_no_key() {
     assert_reserving_quorum(&mut ledger, 4, false);
 }
 
+/// Three of five members are a quorum of set 0, and with their removals one member is.
+#[test]
+fn a_minority_reserves_no_key_without_a_proof_of_possession() {
+    for removal_approval_counts in [&[][..], &[3, 3, 2]] {
+        let (mut ledger, key) = (Ledger::new(4), derive_key(11));
+        ledger.add_member();
+        for (member, &count) in removal_approval_counts.iter().enumerate() {
+            let removal = Action::RemoveValidator { member: format_name(member) };
+            ledger.approve_and_withdraw(removal, count);
+        }
+        ledger.approve_and_withdraw(build_addition_with_governance_key(&key), 3);
+        let keys = ValidatorKeys::derive(&key);
+        let rotation = Action::RotateValidatorKey { member: format_name(3), keys };
+        assert_eq!(ledger.pass_action(rotation), Ok(()));
+    }
+}
+
+#[test]
+fn a_quorum_reserves_the_governance_key_of_an_addition() {
+    let (mut ledger, key) = (Ledger::new(5), derive_key(11));
+    ledger.approve_and_withdraw(Action::RemoveValidator { member: format_name(4) }, 4);
+    ledger.approve_and_withdraw(build_addition_with_governance_key(&key), 3);
+    let registration = ledger.build_registration(&key, 2);
+    assert_eq!(ledger.propose_action(2, registration), Err(Error::InvalidKey));
+}
+
+fn build_addition_with_governance_key(key: &SecretKey) -> Action {
+    Action::AddValidator {
+        member: "other member".into(),
+        governance_key: key.get_public_key(),
+        keys: ValidatorKeys::derive(&derive_key(12)),
+        addresses: build_addresses(),
+    }
+}
+
 #[test]
 fn a_proof_holds_the_removal_that_lowered_its_quorum() {
     let (mut ledger, client) = (Ledger::new(5), derive_key(1));
@@ -271,4 +306,18 @@ fn a_key_that_the_second_rules_registered_has_a_proof_for_one_member() {
     ledger.assert_minimal_proof(&client, 2, 1);
     let member = ledger.verify_positions(&client, positions);
     assert_ne!(member, Some(format_name(3)), "the key has a valid proof for a second member");
+}
+
+/// A known issue: the removal of the added member lets a certificate omit both set changes.
+#[test]
+#[should_panic(expected = "the key has a valid proof for a second member")]
+fn an_addition_without_a_quorum_proves_no_member_in_a_recurring_set() {
+    let (mut ledger, client) = (Ledger::new(4), derive_key(1));
+    ledger.add_member();
+    ledger.approve_and_withdraw(build_addition_with_governance_key(&client), 3);
+    let positions = ledger.list_approval_positions();
+    ledger.propose_action(2, ledger.build_registration(&client, 2)).unwrap();
+    ledger.change_set(Action::RemoveValidator { member: "new member".into() });
+    let member = ledger.verify_positions(&client, positions);
+    assert_eq!(member, None, "the key has a valid proof for a second member");
 }
