@@ -92,6 +92,18 @@ DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
 Case = Callable[[Path], object]
 
 
+def sign_conflicting_votes(signer: Signer, ledger_id: bytes) -> str:
+    """Returns the text of an evidence file against `signer`."""
+    votes = []
+    for digest in [b"\1" * 32, b"\2" * 32]:
+        statement = b"\x10kiravale/vote/v1" + ledger_id + struct.pack("<BQQ", 0, 0, 1) + digest
+        body = {"kind": "accept", "epoch": 0, "round": 1, "digest": digest.hex()}
+        signature = asyncio.run(signer.sign_message(statement))
+        votes.append({"body": body, "signature": signature.hex()})
+    fields = {"version": 1, "ledger_id": ledger_id.hex(), "accused": signer.public_key.hex()}
+    return json.dumps(fields | {"offense": {"conflicting_votes": votes}})
+
+
 class Ledger:
     """A devnet with documents of a registered key, evidence, two proposals and a rotated key."""
 
@@ -132,14 +144,7 @@ class Ledger:
         """Signs two conflicting votes with the key that is rotated, and returns their position."""
         key_path = self.devnet.directory / f"validator-{ROTATED_VALIDATOR}/validator.key"
         signer, ledger_id = Signer.read_key_file(key_path), self.devnet.read_consortium().ledger_id
-        votes = []
-        for digest in [b"\1" * 32, b"\2" * 32]:
-            statement = b"\x10kiravale/vote/v1" + ledger_id + struct.pack("<BQQ", 0, 0, 1) + digest
-            body = {"kind": "accept", "epoch": 0, "round": 1, "digest": digest.hex()}
-            signature = asyncio.run(signer.sign_message(statement))
-            votes.append({"body": body, "signature": signature.hex()})
-        fields = {"version": 1, "ledger_id": ledger_id.hex(), "accused": signer.public_key.hex()}
-        path.write_text(json.dumps(fields | {"offense": {"conflicting_votes": votes}}))
+        path.write_text(sign_conflicting_votes(signer, ledger_id))
         self.evidence = parse_json(Evidence, path.read_text())
         self.devnet.run_command("evidence", "submit", path)
         wait_until(lambda: "position" in self.devnet.run_command("evidence", "list", "--json"))

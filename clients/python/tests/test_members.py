@@ -56,8 +56,8 @@ def verify_in_isolation(devnet: Devnet, directory: Path, text: str) -> str | Non
     return first.stdout if first.returncode == 0 else None
 
 
-def search_console(devnet: Devnet, record: Record) -> list[dict[str, object]]:
-    command, environment = [str(EXECUTABLE), "console"], devnet.build_environment()
+def search_console(devnet: Devnet, record: Record, *options: str) -> list[dict[str, object]]:
+    command, environment = [str(EXECUTABLE), "console", *options], devnet.build_environment()
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout

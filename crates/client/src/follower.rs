@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::progress::{Progress, record_failed_attempt};
+use crate::read_retries::run_set_query;
 use crate::reads::{Reader, get_height};
 use crate::token_refusals::TokenRefusals;
 use crate::{EntryRange, Error, Replica, ValidatorClient};
@@ -216,6 +217,10 @@ impl Follower {
                 let head = timeout(HEAD_QUERY_TIMEOUT, client.get_head()).await.ok()?.ok()??;
                 return Some((client, head));
             };
+            if let Err(Error::Unavailable { .. }) = result {
+                // It may have another key in a validator set that the source does not reveal.
+                let _ = timeout(HEAD_QUERY_TIMEOUT, run_set_query(client.clone())).await;
+            }
             Some((client, result.ok()??))
         });
     }

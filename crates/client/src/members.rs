@@ -83,7 +83,15 @@ impl Client {
         &self,
         request_id: RequestId,
     ) -> Result<Vec<CommitCertificate>, Error> {
-        // The response reveals any later validator set, and with it further members.
+        // Any of the f + 1 answers may reveal a later validator set, and with it further members.
+        self.get_reader().read_within_one_set(|| self.search_known_members(request_id)).await
+    }
+
+    async fn search_known_members(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Vec<CommitCertificate>, Error> {
+        // The registries must reflect at least this head.
         self.get_head().await?;
         let committee = self.get_consortium().get_committee();
         let names: BTreeSet<_> = committee

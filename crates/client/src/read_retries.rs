@@ -35,6 +35,13 @@ impl Client {
     ) -> Result<T, Error> {
         self.get_reader().retry_attempts(|| read(self.select_validator(validator))).await
     }
+
+    /// Learns later validator sets, also from validators with new keys, until a quorum of the newest
+    /// set knows none. Without a quorum it returns once every call has failed or timed out.
+    pub async fn update_validator_set(&self) {
+        let reader = self.get_reader();
+        reader.read_within_one_set(|| reader.query_set_changes()).await
+    }
 }
 
 impl Reader {
@@ -90,10 +97,8 @@ impl Reader {
         }
     }
 
-    /// Asks every known address for set changes, until one has some or a quorum has none.
+    /// Runs [`Self::query_set_changes`], unless a discovery is running or has just ended.
     pub async fn discover_validator_set(&self) {
-        let consortium = &self.pool.identity.consortium;
-        let committee = consortium.get_committee();
         let discovery_timeout = self.pool.identity.extend_timeout(DISCOVERY_TIMEOUT);
         {
             let mut next_discovery_at = self.next_discovery_at.lock();
@@ -102,6 +107,14 @@ impl Reader {
             }
             *next_discovery_at = Instant::now() + discovery_timeout;
         }
+        self.query_set_changes().await;
+        *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
+    }
+
+    /// Asks every known address for set changes, until one has some or a quorum has none.
+    async fn query_set_changes(&self) {
+        let consortium = &self.pool.identity.consortium;
+        let committee = consortium.get_committee();
         let fetch = |it| run_set_query(self.pool.select_validator(it));
         let mut calls: FuturesUnordered<_> = committee.iter_validators().map(fetch).collect();
         let discovery = async {
@@ -113,8 +126,7 @@ impl Reader {
                 answer_count += usize::from(result.is_ok());
             }
         };
-        let _ = timeout(discovery_timeout, discovery).await;
-        *self.next_discovery_at.lock() = Instant::now() + DISCOVERY_INTERVAL;
+        let _ = timeout(self.pool.identity.extend_timeout(DISCOVERY_TIMEOUT), discovery).await;
     }
 
     /// Asks addresses for set changes until one answers, unless a probe is running. With a positive
@@ -156,7 +168,7 @@ impl Reader {
 
 /// Fetches the set changes of `client`'s validator. One query per validator continues after its caller's
 /// timeout, so the client learns the set at any round trip.
-async fn run_set_query(client: ValidatorClient) -> Result<(), Error> {
+pub(crate) async fn run_set_query(client: ValidatorClient) -> Result<(), Error> {
     let Ok(guard) = client.0.set_query_lock.clone().try_lock_owned() else {
         return client.fetch_set_changes().await;
     };

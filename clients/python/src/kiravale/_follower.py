@@ -244,6 +244,9 @@ async def _query_head(client: ValidatorClient) -> CertifiedHead | None:
         except TimeoutError:
             client.retire_silent_connections(started_at)
         except (UnavailableError, SignerError):
+            # It may have another key in a validator set that the source does not reveal.
+            with contextlib.suppress(TimeoutError, UnavailableError, SignerError):
+                await asyncio.wait_for(client.run_set_query(), _HEAD_QUERY_TIMEOUT_S)
             break
     return None
 

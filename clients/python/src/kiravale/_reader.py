@@ -175,11 +175,22 @@ class Reader:
                     return answers
 
     async def discover_validator_set(self) -> None:
-        """Asks every known address for set changes, until one has some or a quorum has none."""
+        """Runs `_query_set_changes`, unless a discovery is running or has just ended."""
         if time.monotonic() < self._next_discovery_at:
             return
         timeout_s = self.session.extend_timeout(_DISCOVERY_TIMEOUT_S)
         self._next_discovery_at = time.monotonic() + timeout_s
+        await self._query_set_changes()
+        self._next_discovery_at = time.monotonic() + _DISCOVERY_INTERVAL_S
+
+    async def update_validator_set(self) -> None:
+        """Also asks each set that it learns, because the server that revealed it may lag."""
+        while await self._query_set_changes():
+            pass
+
+    async def _query_set_changes(self) -> bool:
+        """Asks every known address until a quorum has no change. Returns whether one has some."""
+        timeout_s = self.session.extend_timeout(_DISCOVERY_TIMEOUT_S)
         committees, answer_count = self.session.consortium.committees, 0
         committee = committees[-1]
         clients = map(self.session.select_validator, self.session.consortium.validators)
@@ -193,7 +204,7 @@ class Reader:
                     break
         finally:
             await cancel_tasks(tasks)
-        self._next_discovery_at = time.monotonic() + _DISCOVERY_INTERVAL_S
+        return committee is not committees[-1]
 
     async def probe_validator_set(self, attempt_index: int) -> None:
         """Asks addresses for set changes until one answers, unless a probe is running.

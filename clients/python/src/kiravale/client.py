@@ -268,7 +268,7 @@ class AsyncClient:
         try:
             evidence.verify(self._session.consortium)
         except UnknownValidatorSetError:
-            await self._reader.discover_validator_set()
+            await self._reader.update_validator_set()
             evidence.verify(self._session.consortium)
         return STANDING_NEW in await self._evidence_reporter.submit_evidence(evidence)
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus, limit_stall};
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{CommitCertificate, Position, PublicKey, SecretKey, ValidatorIndex};
+use kiravale_types::{
+    CommitCertificate, Committee, Position, PublicKey, SecretKey, ValidatorIndex,
+};
 use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
@@ -116,6 +118,16 @@ impl Connection {
             Ok(result) => result.map_err(|error| error.to_string()),
             Err(_) => Err(format!("timeout after {:?}", self.timeout)),
         }
+    }
+
+    /// Returns whether `committee` is still the newest known set after `answer_count` of its validators
+    /// have answered. Up to f answers may all be outdated, so the others are then asked for a later set.
+    pub async fn confirm_validator_set(&self, committee: &Committee, answer_count: usize) -> bool {
+        let is_newest = || self.consortium.get_set_number() == committee.get_number();
+        if is_newest() && answer_count < committee.get_weak_quorum() {
+            self.client.update_validator_set().await;
+        }
+        is_newest()
     }
 
     /// Returns a count that includes every entry that was certified before the call (T5).

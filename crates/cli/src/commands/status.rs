@@ -105,9 +105,14 @@ pub(super) async fn query_validators(connection: &Connection) -> Vec<Report> {
             .filter(|(validator, _)| connection.validator.is_none_or(|it| it == *validator))
             .map(|(validator, member)| query_validator(connection, validator, member.name.clone()));
         let reports = join_all(queries).await;
+        let answer_count = reports.iter().filter_map(Report::get_status).count();
+        if connection.validator.is_none() && answer_count > 0 {
+            let confirmation = connection.confirm_validator_set(&committee, answer_count);
+            let _ = timeout_at(deadline, confirmation).await;
+        }
         // A read that fails over waits for a restart of all validators, and discovers their set.
         let has_recovered = connection.validator.is_none()
-            && reports.iter().all(|report| report.get_status().is_none())
+            && answer_count == 0
             && matches!(timeout_at(deadline, connection.client.get_status()).await, Ok(Ok(_)));
         if !has_recovered && consortium.get_set_number() == committee.get_number() {
             break reports;

@@ -100,6 +100,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "fetch_members" => client.fetch_members([entry]).await?,
         "attribute_certificate" => _ = client.attribute_certificate(certificate.clone()).await?,
         "search_request_id" => assert_eq!(client.search_request_id(request_ids[0]).await?.len(), 1),
+        "update_validator_set" => {
+            client.update_validator_set().await;
+            assert_eq!(client.get_consortium().get_set_number(), 1);
+        }
         "get_timeline" => assert!(!client.get_timeline(trade_id).await?.entries.is_empty()),
         "read_timeline" | "read_governance_entries" => {
             let pages = match method.as_str() {

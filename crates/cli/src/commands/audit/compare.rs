@@ -93,25 +93,11 @@ async fn compare_histories(
     let start = arguments.start_position;
     let is_ordered = arguments.end_position.is_none_or(|end| end > start);
     ensure!(is_ordered, "--end-position must be above --start-position, which is {start}");
-    // It also learns the current validator set.
+    // It reports an unreachable ledger or a refused key.
     connection.limit_wait(client.get_head()).await??;
-    let committee = connection.get_consortium().get_committee();
-    if let Some(validator) = connection.validator {
-        get_validator(&committee, validator.0)?;
-    }
-    let validators = committee.iter_validators();
-    let validators = validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
-    let limited_read_permits = &Semaphore::new(MAX_LIMITED_READ_COUNT);
-    let validators: Vec<_> = validators
-        .map(|validator| {
-            let member = &committee.get_validators()[validator.as_usize()].name;
-            let (connection, has_failed) = Default::default();
-            MemberReader { client, member, validator, connection, has_failed, limited_read_permits }
-        })
-        .collect();
     let mut signals = StopSignals::install()?;
     let scans = tokio::select! {
-        scans = scan_all(client, &validators, start, arguments.end_position) => scans?,
+        scans = scan_newest_set(arguments, connection, client) => scans?,
         name = signals.receive_signal() => bail!("interrupted by {name}"),
     };
     scans.iter().try_for_each(print_line)?;
@@ -131,21 +117,60 @@ async fn compare_histories(
     Ok(())
 }
 
+/// Starts again if the head queries reveal a later set, because an outdated server knows neither its
+/// validators nor its entries.
+async fn scan_newest_set(
+    arguments: &Arguments,
+    connection: &Connection,
+    client: &Client,
+) -> Result<Vec<Scan>> {
+    let limited_read_permits = &Semaphore::new(MAX_LIMITED_READ_COUNT);
+    loop {
+        let committee = connection.get_consortium().get_committee();
+        if let Some(validator) = connection.validator {
+            get_validator(&committee, validator.0)?;
+        }
+        let validators = committee.iter_validators();
+        let validators =
+            validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
+        let create_reader = |validator: ValidatorIndex| {
+            let member = &committee.get_validators()[validator.as_usize()].name;
+            let (connection, has_failed) = Default::default();
+            MemberReader { client, member, validator, connection, has_failed, limited_read_permits }
+        };
+        let validators: Vec<_> = validators.map(create_reader).collect();
+        let heads = join_all(validators.iter().map(|it| it.read_range(0, 0))).await;
+        if connection.confirm_validator_set(&committee, heads.iter().flatten().count()).await {
+            return scan_all(arguments, client, &validators, heads).await;
+        }
+    }
+}
+
+/// `head_results` has one item for each of `validators`.
 async fn scan_all(
+    arguments: &Arguments,
     client: &Client,
     validators: &[MemberReader<'_>],
-    start: u64,
-    end: Option<u64>,
+    head_results: Vec<Result<EntryRange, Error>>,
 ) -> Result<Vec<Scan>> {
-    let ranges = join_all(validators.iter().map(|it| it.read_range_once(0, 0))).await;
+    let (start, end) = (arguments.start_position, arguments.end_position);
     // The newest verified head stands in for the validators whose query has failed.
-    let heads = ranges.into_iter().flatten().filter_map(|range| range.head);
+    let heads = head_results.iter().flatten().filter_map(|range| range.head.clone());
     let heads = heads.chain(client.get_consortium().get_newest_head());
     let entry_count = heads.map(|head| head.header.entry_count).max().unwrap_or(0);
     ensure!(start <= entry_count, "--start-position is {start}, expected at most {entry_count}");
     let end = entry_count.min(end.unwrap_or(u64::MAX));
     let progress = create_progress_bar((end - start) * validators.len() as u64);
-    let scans = validators.iter().map(|validator| scan_validator(validator, start..end, &progress));
+    let scans = validators.iter().zip(head_results).map(async |(reader, result)| match result {
+        Ok(_) | Err(Error::FalseResponse { .. } | Error::InvalidResponse { .. }) => {
+            scan_validator(reader, start..end, &progress).await
+        }
+        // Its head may be above `end`, so a scan that succeeds now would not cover its entries.
+        Err(error) => {
+            let finding = Finding::Unavailable(error);
+            Scan { validator: reader.validator, end: start, root: None, finding }
+        }
+    });
     let mut scans = join_all(scans).await;
     progress.finish_and_clear();
     // Each range is certified, so the scans can differ only if more than f validators are faulty.
