@@ -23,3 +23,7 @@ Ignoring unreadable sectors beyond `sync-mark` was rejected ([K339](bug-k339-unr
 the record of a failed fsync to be recovered, and now expects it to be absent.
 
 **Cost.** One truncation per failure.
+
+**Open.** If `certificates` was never synced, the outage can leave all its blocks unreadable. `check_file_readable` takes that
+for a read outage, so each recovery fails, although the vote log is intact. No fix was tried.
+`ledger_opens_after_a_failed_write_leaves_only_unsynced_certificates_unreadable` is expected to fail.

@@ -359,3 +359,19 @@ fn blocks_are_retained_without_a_durable_length() {
         assert!(read_stream(directory) == stream);
     }
 }
+
+#[test]
+#[should_panic(expected = "cannot read")]
+fn ledger_opens_after_a_failed_write_leaves_only_unsynced_certificates_unreadable() {
+    let options = LedgerOptions {
+        segment_bytes: 1 << 24,
+        checkpoint_interval_bytes: 1 << 24,
+        ..build_options()
+    };
+    let (directory, _) = TestLedger::with_options(BLOCK_COUNT, options.clone()).close_ledger();
+    let path = directory.path().join("certificates");
+    for offset in (0..path.metadata().unwrap().len()).step_by(4096) {
+        emulate_unreadable_block(&path, offset).unwrap();
+    }
+    try_open(directory.path(), options).unwrap();
+}
