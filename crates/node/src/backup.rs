@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY,
-    ScanError, StorageKey, load_committee, read_durable_length, store_committee,
+    CertificateGap, DirectoryKind, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner,
+    SEGMENT_DIRECTORY, ScanError, StorageKey, load_committee, read_durable_length, store_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -194,12 +194,15 @@ pub fn is_finished_backup(ledger_path: &Path) -> std::io::Result<bool> {
     ledger_path.with_file_name(FINISHED_FILE).try_exists()
 }
 
-/// Even an empty ledger has metadata files. A failed first restore leaves only directories.
+/// Even an empty ledger has metadata files. A failed first restore leaves none of those names.
 fn has_ledger_files(ledger_path: &Path) -> Result<bool> {
     match fs::read_dir(ledger_path) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
         Err(error) => Err(error).with_context(|| format!("cannot read {ledger_path:?}")),
-        Ok(entries) => Ok(entries.flatten().any(|entry| entry.path().is_file())),
+        Ok(entries) => Ok(entries.flatten().any(|entry| {
+            DirectoryKind::Ledger.has_file_name(&entry.file_name().to_string_lossy())
+                && entry.path().is_file()
+        })),
     }
 }
 

@@ -309,6 +309,9 @@ fn no_reader_accepts_the_directory_of_a_failed_first_restore() -> Result<()> {
         "restore --backup backup --data-directory new --key cluster/validator-3/validator.key",
     );
     assert_readers_refuse(&workspace, "new", "holds no ledger");
+    // A restore that is killed during its space check leaves this file.
+    workspace.write_file("new/ledger/restoring-reserve.tmp", "");
+    assert_readers_refuse(&workspace, "new", "holds no ledger");
     let message = workspace.run_failing_command("backup --data-directory new --output second");
     assert_contains(&message, "holds no ledger");
     Ok(())
