@@ -8,8 +8,8 @@ replacement is durable. This is a model-made list of the calls, without fault in
 | Caller | Effect | Why it is safe |
 |---|---|---|
 | `truncate_stream` | Cuts and deletes segments | Only beyond the head and `durable-length`. Without that file it cuts no block that has a certificate or continues the chain |
-| `SegmentWriter::get_file` | Sets the length of the last segment | Never below the head or the retained bytes |
-| `remove_excess` of segments, tables and certificates | Cuts a file | To the length in memory, so only foreign bytes go |
+| `SegmentWriter::get_file` | Sets the length of the last segment | It cuts only beyond a full segment |
+| `remove_excess` of segments, tables and certificates | Cuts a file | To the length in memory, after `retain_foreign_history` has found no later block or certificate |
 | `Segments::overwrite_bytes`, appends over retained bytes | Overwrites blocks; cuts an oversized segment | The new bytes are certified. The old ones go to `discarded/` if there is room |
 | `open_private_file`, `open_random_access` | Replaces a file by its copy | The copy is durable first. An outage fails it; a bad sector becomes zeros, which the checks fetch |
 | `DiscardedFiles::move_file` | Moves a segment without read permission | It is kept, and a certified range of it is at hand |

@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use super::device::{
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
 use super::open::{open_regular_file, remove_irregular_file};
+use super::pinned_directory::PinnedDirectory;
 use super::timing::OperationTimer;
 use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation, holes};
 
@@ -28,7 +30,8 @@ const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 #[non_exhaustive]
 pub struct Disk {
     #[cfg(feature = "fault-injection")]
-    faults: std::sync::Arc<parking_lot::Mutex<DiskFaults>>,
+    faults: Arc<parking_lot::Mutex<DiskFaults>>,
+    pinned_directories: Arc<[PinnedDirectory]>,
 }
 
 /// An open file of a [`Disk`].
@@ -45,6 +48,20 @@ pub struct DiskFile {
 }
 
 impl Disk {
+    /// Returns a clone that is bound to the directories which `paths` name now. Once a path names
+    /// another directory, the clone fails to open for writing, rename, remove or sync any file.
+    pub fn pin_directories(&self, paths: &[&Path]) -> io::Result<Self> {
+        let mut disk = self.clone();
+        disk.pinned_directories =
+            paths.iter().map(|path| PinnedDirectory::open(path)).collect::<io::Result<_>>()?;
+        Ok(disk)
+    }
+
+    /// Fails if a directory of [`Disk::pin_directories`] has been replaced.
+    pub(crate) fn check_directories(&self) -> io::Result<()> {
+        self.pinned_directories.iter().try_for_each(PinnedDirectory::check_identity)
+    }
+
     /// Replaces the faults of this disk, its clones and their open files.
     #[cfg(feature = "fault-injection")]
     pub fn set_faults(&self, faults: DiskFaults) {
@@ -65,8 +82,12 @@ impl Disk {
 
     /// Opens or creates a file for positional reads and writes.
     pub(crate) fn open_writable(&self, path: &Path) -> io::Result<DiskFile> {
+        self.check_directories()?;
         remove_irregular_file(path)?;
-        self.open_with(path, File::options().read(true).write(true).create(true).truncate(false))
+        let file = self
+            .open_with(path, File::options().read(true).write(true).create(true).truncate(false));
+        // A replacement may have happened since the first check.
+        self.check_directories().and(file)
     }
 
     /// Opens an existing file for positional reads.
@@ -200,7 +221,7 @@ impl Disk {
             std::thread::sleep(faults.fsync_delay);
             faults.check_sync()?;
         }
-        Ok(())
+        self.check_directories()
     }
 }
 
@@ -257,6 +278,7 @@ impl FileSystem for Disk {
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let _timer = begin_operation(FileOperation::Rename, destination)?;
+        self.check_directories()?;
         remove_irregular_file(destination)?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::rename(source, destination)?;
@@ -265,6 +287,7 @@ impl FileSystem for Disk {
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         let _timer = OperationTimer::new();
+        self.check_directories()?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::remove(path)?;
         remove_irregular_file(path)?;

@@ -8,6 +8,7 @@ mod holes;
 #[cfg(feature = "fault-injection")]
 mod memory;
 mod open;
+mod pinned_directory;
 mod timing;
 
 use std::io::{self, IoSlice};

@@ -205,6 +205,10 @@ pub fn read_newest_heads(
     directory: &Path,
     committee: &Committee,
 ) -> io::Result<Vec<Arc<CertifiedHead>>> {
+    Ok(read_newest_records(directory, committee)?.into_iter().map(|stored| stored.head).collect())
+}
+
+fn read_newest_records(directory: &Path, committee: &Committee) -> io::Result<Vec<StoredHead>> {
     let mut heads = Vec::new();
     for name in [CERTIFICATE_FILE, HEAD_FILE] {
         let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
@@ -212,12 +216,29 @@ pub fn read_newest_heads(
         for index in
             file.skip_holes(0..file.count_records()?).rev().take(HEAD_RECORD_COUNT as usize)
         {
-            heads.extend(
-                ignore_damage(file.read_value::<StoredHead>(index))?.map(|stored| stored.head),
-            );
+            heads.extend(ignore_damage(file.read_value::<StoredHead>(index))?);
         }
     }
     Ok(heads)
+}
+
+/// Returns whether the head file in `directory` is missing, or has a partial, unreadable or corrupt record.
+pub fn is_head_file_damaged(directory: &Path, committee: &Committee) -> io::Result<bool> {
+    let path = directory.join(HEAD_FILE);
+    let file = ignore_damage(RecordFile::open_read_only(&path, get_content_bytes(committee)))?;
+    let Some(file) = file else { return Ok(true) };
+    let record_count = Fingerprint::read(&path)?.length.div_ceil(file.get_record_bytes() as u64);
+    for index in 0..record_count.min(HEAD_RECORD_COUNT) {
+        let read_record = || file.read_from_device(index..index + 1);
+        let record = read_record()?;
+        let is_intact = (file.verify_record(index, &record))
+            .is_ok_and(|mut content| StoredHead::deserialize(&mut content).is_ok());
+        // A read that overlaps the write of a commit does not repeat.
+        if !is_intact && record == read_record()? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Certificates {
@@ -421,6 +442,23 @@ impl Certificates {
             return Ok(None);
         }
         file.restore_values(&writer.heads)
+    }
+
+    /// Returns the highest `end_offset` of the newest certificates in `directory` that are above
+    /// `height`, verify, and were not stored by this writer.
+    pub fn find_foreign_end(
+        &self,
+        directory: &Path,
+        committee: &Committee,
+        height: Height,
+    ) -> io::Result<Option<u64>> {
+        let mut records = read_newest_records(directory, committee)?;
+        // It is read after the files, so it covers the commits that have overlapped that read.
+        let own_end = self.writer.lock().as_ref().map_or(u64::MAX, |writer| {
+            writer.unpinned_head.as_ref().map_or(writer.sparse_end_offset, |it| it.end_offset)
+        });
+        records.retain(|it| it.end_offset > own_end && it.head.header.height > height);
+        Ok(records.iter().filter(|it| it.is_valid(committee)).map(|it| it.end_offset).max())
     }
 
     /// Removes what follows the last sparse record, and returns the file's path if anything did.

@@ -45,10 +45,13 @@ impl Ledger {
         // The unsynced blocks of a backup are those of an interrupted run.
         scanner.accepts_torn_writes = has_tails_of_key(source, &StorageKey::PUBLIC)?;
         match self.copy_with_tails(source, &mut scanner, handle_progress) {
-            Err(ScanError::Corrupt(_)) if scanner.has_lost_unsynced_blocks()? => {}
+            Err(ScanError::Corrupt(_))
+                if scanner.uncertified_entry_count.is_some()
+                    || scanner.has_lost_unsynced_blocks()? => {}
             result => result?,
         }
         let entry_count = scanner.get_head().map_or(0, |head| head.header.entry_count);
+        let entry_count = scanner.uncertified_entry_count.unwrap_or(entry_count);
         Ok(entry_count.saturating_sub(self.get_chain_state().header.entry_count))
     }
 

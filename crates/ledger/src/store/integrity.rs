@@ -100,6 +100,8 @@ impl Shared {
     pub fn reopen_replaced_files(&self) -> io::Result<()> {
         let _guard = self.repair_lock.lock();
         self.check_usable()?;
+        self.options.disk.check_directories().inspect_err(|error| self.record_failure(error))?;
+        self.retain_foreign_history()?;
         let files = self.tables.iter_files().chain(self.certificates.list_files());
         for file in files.chain([&self.durable_length]) {
             if file.reopen_if_replaced()? {

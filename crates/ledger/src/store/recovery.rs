@@ -41,7 +41,7 @@ struct Recovery<'a> {
 pub fn recover_ledger(
     directory: &Path,
     committee: Arc<Committee>,
-    options: LedgerOptions,
+    mut options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
     layout::remove_invalid_link(&directory.join(INDEX_DIRECTORY))?;
@@ -57,9 +57,12 @@ pub fn recover_ledger(
         layout::restore_format(directory, &committee, &options)?.filter(|_| !is_outdated);
     format_path.iter().filter(|_| has_segments).for_each(|it| options.damage_log.record_file(it));
     layout::remove_obsolete_files(&options.disk, directory)?;
-    for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY] {
-        options.disk.create_directory(&directory.join(name))?;
+    let [segment_path, index_path] =
+        [SEGMENT_DIRECTORY, INDEX_DIRECTORY].map(|name| directory.join(name));
+    for path in [&segment_path, &index_path] {
+        options.disk.create_directory(path)?;
     }
+    options.disk = options.disk.pin_directories(&[directory, &segment_path, &index_path])?;
     let restored_paths = restore_tails(directory, &options)?;
     // After a key rotation no tail is read back, so this is the only sign of an outage of that file.
     layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
@@ -97,7 +100,15 @@ pub fn recover_ledger(
                     Some(_) => u64::MAX,
                     None => ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset),
                 };
-                return finish_recovery(ledger, target, synced_offset, max_retained_end);
+                // The volume of missing blocks may yet be mounted.
+                let min_retained_end = certified_offset.min(durable_bytes);
+                return finish_recovery(
+                    ledger,
+                    target,
+                    synced_offset,
+                    min_retained_end,
+                    max_retained_end,
+                );
             }
             Err(ScanError::Io(error)) => return Err(error),
             Err(ScanError::Corrupt(corruption)) => {
@@ -238,6 +249,13 @@ fn replay_blocks(
     let heads = heads.filter_map(|result| Some(result.ok()?.1));
     let heads = heads.take_while(|stored| stored.end_offset < end_offset);
     let heads = heads.filter(|stored| stored.is_valid(&shared.committee));
+    // A record that is out of order is no damage of the blocks. The checks report and replace it.
+    let mut last_height = start.parent.height;
+    let heads = heads.filter(move |stored| {
+        let previous_height = last_height;
+        last_height = last_height.max(stored.head.header.height);
+        last_height > previous_height
+    });
     let is_ahead = start.parent != target.head.header;
     let mut cursor = HeadCursor::new(start.clone(), heads.chain(is_ahead.then_some(target)));
     let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
@@ -276,11 +294,13 @@ fn replay_blocks(
 }
 
 /// Makes the replayed blocks and `head` durable. It retains what follows them up to `synced_offset`
-/// of the stream, but no byte beyond `max_retained_end`, and drops the rest.
+/// of the stream, but no byte beyond `max_retained_end`, and drops the rest. Bytes before
+/// `min_retained_end` count as retained even if they are missing.
 fn finish_recovery(
     ledger: Ledger,
     head: Option<StoredHead>,
     synced_offset: u64,
+    min_retained_end: u64,
     max_retained_end: u64,
 ) -> io::Result<Ledger> {
     ledger.appender.wait_for_checkpoint();
@@ -292,7 +312,7 @@ fn finish_recovery(
     shared.sync_head()?;
     let stored_end = match shared.options.keeps_lost_length {
         true => max_retained_end,
-        false => shared.segment_writer.find_stored_end()?.min(max_retained_end),
+        false => shared.segment_writer.find_stored_end()?.clamp(min_retained_end, max_retained_end),
     };
     // Each checkpoint syncs, which bounds the effect of an outdated or edited `durable-length`.
     let max_unsynced_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;

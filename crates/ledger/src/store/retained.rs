@@ -15,7 +15,8 @@ use kiravale_types::{Committee, Height};
 use super::block_codec::count_block_bytes;
 use super::certificates::{StoredHead, get_content_bytes};
 use super::failure::PlannedReopening;
-use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
+use super::fingerprints::Fingerprint;
+use super::layout::{self, CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
 use super::record_file::RecordFile;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::shared::Shared;
@@ -123,6 +124,38 @@ impl Shared {
             }
         }
         Ok(end_offset)
+    }
+
+    /// Stops the ledger if another program has stored blocks or certificates beyond its head. It first
+    /// extends `durable-length` over them, so that recovery retains them even if they are incomplete.
+    /// The caller holds `repair_lock`.
+    pub fn retain_foreign_history(&self) -> io::Result<()> {
+        let height = self.state.read().chain_state.header.height;
+        let certified_end =
+            self.certificates.find_foreign_end(&self.directory, &self.committee, height)?;
+        let Some(end_offset) = certified_end.max(self.find_foreign_block_end()?) else {
+            return Ok(());
+        };
+        self.run_sync(|synced| {
+            let stored_length = layout::read_durable_length(&self.directory)?.unwrap_or(0);
+            let length = end_offset.max(stored_length).max(self.get_durable_length(synced));
+            self.durable_length.reopen_if_replaced()?;
+            self.durable_length.restore_values(&[length])?;
+            self.durable_length.sync_data()?;
+            Err(self.record_reopening("another program has stored later blocks or certificates"))
+        })
+    }
+
+    /// Returns the end of the blocks that continue the chain beyond the appended and retained bytes.
+    fn find_foreign_block_end(&self) -> io::Result<Option<u64>> {
+        let (index, length) = self.segments.split_offset(self.segment_writer.get_known_end());
+        if Fingerprint::read(&self.segments.get_path(index))?.length <= length {
+            return Ok(None);
+        }
+        let head = self.state.read().head.clone();
+        let chain_end = ignore_damage(self.find_chain_end(head.as_ref()))?;
+        // Commits may have appended blocks meanwhile.
+        Ok(chain_end.filter(|&offset| offset > self.segment_writer.get_known_end()))
     }
 
     /// Stops the ledger if reopening it would recover retained blocks.

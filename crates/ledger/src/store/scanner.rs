@@ -9,7 +9,7 @@ use kiravale_types::{CertifiedHead, Committee, Height};
 
 use super::block_codec::{LENGTH_BYTES, peek_block_bytes};
 use super::certificate_gaps::{CertificateGap, GapFinder};
-use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head};
+use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head, is_head_file_damaged};
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segments::Segments;
@@ -33,6 +33,10 @@ pub struct LedgerScanner {
     target: Option<StoredHead>,
     /// Why the ledger should not end at `target`.
     lost_suffix: Option<String>,
+    /// Whether a certificate above `target` may have been lost from the head file.
+    has_damaged_head: bool,
+    /// The entry count after the blocks whose certificate that file has lost, once the scan has failed there.
+    pub(super) uncertified_entry_count: Option<u64>,
     /// The length of the block stream that has been synced, if it is known.
     durable_length: Option<u64>,
     /// Whether any damage of unsynced blocks counts as their loss, and not only missing bytes.
@@ -72,6 +76,7 @@ impl LedgerScanner {
             None => read_synced_end(directory, &committee)?.map(|end| end.head.end_offset),
             length => length,
         };
+        let has_damaged_head = synced_end.is_none() && is_head_file_damaged(directory, &committee)?;
         let (last, segments) = match synced_end {
             None => (find_last_head(directory, &committee, Height(u64::MAX))?, segments),
             Some(SyncedEnd { head, stream_bytes }) => {
@@ -119,6 +124,8 @@ impl LedgerScanner {
             segments,
             committee,
             lost_suffix,
+            has_damaged_head,
+            uncertified_entry_count: None,
             durable_length,
             accepts_torn_writes: false,
             target: last.head,
@@ -245,14 +252,25 @@ impl LedgerScanner {
             }
         }
         self.cursor.finish()?;
-        let Some(reason) = &self.lost_suffix else { return Ok(blocks) };
+        if self.lost_suffix.is_none() && !self.has_damaged_head {
+            return Ok(blocks);
+        }
         let start = self.cursor.certified.clone();
-        let corruption = Corruption::new_after(&start.parent, 0, reason);
+        let parent = start.parent;
         let (segments, end_offset) = (self.segments.clone(), start.offset + MAX_SEARCH_BYTES);
         let suffix =
             BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
         let suffix: Vec<_> = suffix.map_while(Result::ok).collect();
-        Err(corruption.blame_forged_entry(&suffix).into())
+        let entry_count = suffix.last().map_or(0, |block| block.get_header().entry_count);
+        let reason = match &self.lost_suffix {
+            Some(reason) => reason.as_str(),
+            None if entry_count <= parent.entry_count => return Ok(blocks),
+            None => {
+                self.uncertified_entry_count = Some(entry_count);
+                "later entries are stored, but the file `head` with their certificate is missing or damaged"
+            }
+        };
+        Err(Corruption::new_after(&parent, 0, reason).blame_forged_entry(&suffix).into())
     }
 }
 

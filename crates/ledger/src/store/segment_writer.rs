@@ -133,6 +133,11 @@ impl SegmentWriter {
         self.retained_end.load(Ordering::Relaxed)
     }
 
+    /// Returns the offset after the appended and the retained bytes.
+    pub fn get_known_end(&self) -> u64 {
+        self.written.lock().end_offset.max(self.get_retained_end())
+    }
+
     /// Removes the bytes that follow the stream in its last segment, and returns that segment's path
     /// if there were any.
     pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
@@ -210,7 +215,8 @@ impl SegmentWriter {
         Ok(names.iter().filter_map(|name| name.strip_suffix(".segment")?.parse().ok()).collect())
     }
 
-    /// Returns the open file of segment `index`, or opens it for appends after `length` bytes.
+    /// Returns the open file of segment `index`, or opens it for appends after `length` bytes. Any
+    /// later bytes may be certified history, so they are left to the checks.
     fn get_file(&self, index: u64, length: u64) -> io::Result<Arc<DiskFile>> {
         let mut unsynced = self.unsynced.lock();
         if let Some((_, file)) = unsynced.last().filter(|(last_index, _)| *last_index == index) {
@@ -218,9 +224,7 @@ impl SegmentWriter {
         }
         let (path, segment_bytes) =
             (self.segments.get_path(index), self.segments.get_segment_bytes());
-        let retained_bytes = self.get_retained_end().saturating_sub(index * segment_bytes);
-        let file =
-            Arc::new(self.disk.open_at_offset(&path, length, retained_bytes.min(segment_bytes))?);
+        let file = Arc::new(self.disk.open_at_offset(&path, length, segment_bytes)?);
         unsynced.push((index, file.clone()));
         Ok(file)
     }

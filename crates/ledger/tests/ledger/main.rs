@@ -3,6 +3,7 @@
 mod builder;
 mod catch_up;
 mod certificate_gaps;
+mod certificate_records;
 mod damage_findings;
 mod edited_files;
 mod file_editor;
@@ -12,6 +13,7 @@ mod links;
 mod member_ids;
 mod recovery;
 mod repair;
+mod replaced_directories;
 mod retention;
 mod store;
 mod support;

@@ -81,6 +81,7 @@ impl Instance {
         let runtime = build_runtime("api")?;
         let runtime_handle = runtime.handle().clone();
         let _runtime_context = runtime_handle.enter();
+        let identity_disk = disk.pin_directories(&[&directory.path])?;
         let (ledger, keys) = open_ledger(environment, &runtime)?;
         let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
         let key = &keys.secret;
@@ -238,7 +239,7 @@ impl Instance {
             reader,
             trade_index,
             identity_files: IdentityFiles {
-                disk: disk.clone(),
+                disk: identity_disk,
                 data_directory: directory.path.clone(),
                 genesis: directory.genesis.clone(),
                 is_log_upgraded: is_log_upgraded(&directory.path)?,

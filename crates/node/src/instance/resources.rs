@@ -102,6 +102,8 @@ pub(super) fn open_vote_log(
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let disk = &(disk.pin_directories(&[&path]))
+        .with_context(|| format!("cannot open {}", path.display()))?;
     // A copy of the directory must prove the set of its votes to a validator with an old ledger (D6).
     if committee.get_number() > 0 {
         store_committee(disk, &path, committee.clone()).with_context(|| {
