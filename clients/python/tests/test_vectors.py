@@ -96,6 +96,16 @@ def test_output_files_and_usage_errors(capfd: pytest.CaptureFixture[str], tmp_pa
     assert outputs[0] == outputs[1]
 
 
+@pytest.mark.parametrize("option", ["--payload-output", "--certificate-output"])
+def test_a_failed_write_leaves_no_output_file(tmp_path: Path, option: str) -> None:
+    command = ["sh", "-c", 'ulimit -f 0 && exec "$@"', "sh", sys.executable, "-Bm", "kiravale"]
+    command += ["verify", str(CERTIFICATE), "--genesis", str(VECTORS / "genesis.json")]
+    result = subprocess.run([*command, option, str(tmp_path / "output")], capture_output=True)
+    assert result.returncode == 1
+    assert b"File too large" in result.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_the_evidence_that_rust_produces_verifies() -> None:
     fixtures = REPOSITORY / "crates/types/tests/formats/fixtures"
     consortium = Consortium.read_files(fixtures / "genesis.json")

@@ -125,14 +125,26 @@ def _verify_certificate(
     for path in [arguments.certificate_output, arguments.payload_output]:
         if path and os.path.lexists(path):
             raise FileExistsError(f'cannot create "{path}": the file exists')
-    for path, content in [
+    outputs = [
         (arguments.certificate_output, format_json(lowest_version).encode() + b"\n"),
         (arguments.payload_output, certificate.entry.request.payload),
-    ]:
-        if path:
-            with open(path, "xb") as file:
-                file.write(content)
+    ]
+    _create_files([(path, content) for path, content in outputs if path])
     return format_json(certificate) if arguments.json else format_record(certificate, consortium)
+
+
+def _create_files(outputs: list[tuple[str, bytes]]) -> None:
+    """Creates each path of `outputs` with its content. A failure removes the created files."""
+    created_paths = []
+    try:
+        for path, content in outputs:
+            with open(path, "xb") as file:
+                created_paths.append(path)
+                file.write(content)
+    except BaseException:
+        for path in created_paths:
+            os.unlink(path)
+        raise
 
 
 if __name__ == "__main__":
