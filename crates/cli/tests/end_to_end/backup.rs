@@ -426,6 +426,7 @@ fn a_shorter_source_does_not_complete_a_backup_that_has_lost_its_end() -> Result
         (100, &[]),
         (0, &["durable-length"]),
         (0, &["certificates", "head", "tail-copy"]),
+        (0, &["certificates", "head", "durable-length"]),
     ] {
         let workspace = Workspace::new();
         extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
@@ -489,6 +490,26 @@ fn tail_copy_shows_the_end_of_a_ledger_without_durable_length() -> Result<()> {
     let get = format!("get --position {} --genesis backup/genesis.json --from backup", count - 1);
     workspace.run_command(&get);
     assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
+    Ok(())
+}
+
+/// Truncates the segments, the certificates and `durable-length` of `backup` to 0 bytes.
+fn truncate_backup_files(workspace: &Workspace) -> Result<()> {
+    for entry in fs::read_dir(workspace.get_path("backup/ledger/segments"))? {
+        fs::write(entry?.path(), "")?;
+    }
+    for name in ["durable-length", "head", "certificates"] {
+        fs::write(workspace.get_path("backup/ledger").join(name), "")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn tail_copy_shows_the_end_of_a_truncated_ledger() -> Result<()> {
+    let (workspace, _) = create_finished_backup();
+    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    truncate_backup_files(&workspace)?;
+    assert_readers_refuse(&workspace, "backup", "durable bytes");
     Ok(())
 }
 

@@ -23,7 +23,7 @@ use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::set_history::MissingSetChange;
 use super::shared::{Shared, State, read_header};
-use super::tail_copy::{remove_table_tails, restore_tails};
+use super::tail_copy::{read_synced_length, remove_table_tails, restore_tails};
 use super::workers::Workers;
 use crate::file_system::check_file_readable;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
@@ -71,6 +71,10 @@ pub fn recover_ledger(
     let recovery = Recovery { directory, committee, options };
     let durable_length = layout::read_durable_length(directory)?;
     let durable_bytes = durable_length.unwrap_or(0);
+    let tail_copy_length = match durable_length {
+        Some(_) => None,
+        None => read_synced_length(directory, &recovery.committee, Some(&recovery.options.key))?,
+    };
     // Without the record, any stored byte may have been synced.
     let mut synced_offset = durable_length.unwrap_or(u64::MAX);
     let mut certified_offset = 0;
@@ -98,7 +102,8 @@ pub fn recover_ledger(
                 // Bytes that belong to no block would stay retained, and count as a loss at each start.
                 let max_retained_end = match durable_length {
                     Some(_) => u64::MAX,
-                    None => ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset),
+                    None => (ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset))
+                        .max(tail_copy_length.unwrap_or(0)),
                 };
                 // The volume of missing blocks may yet be mounted.
                 let min_retained_end = certified_offset.min(durable_bytes);

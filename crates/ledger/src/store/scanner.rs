@@ -13,7 +13,7 @@ use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head, is_h
 use super::layout::{self, SEGMENT_DIRECTORY};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segments::Segments;
-use super::tail_copy::{SyncedEnd, read_synced_end};
+use super::tail_copy::{SyncedEnd, read_synced_end, read_synced_length};
 use super::workers::Workers;
 use crate::{Corruption, LedgerBlock, LedgerOptions, ScanError};
 
@@ -73,7 +73,7 @@ impl LedgerScanner {
         let durable_length = layout::read_durable_length(directory)?;
         // Each sync also stores its certificate in `tail-copy`.
         let synced_length = match durable_length {
-            None => read_synced_end(directory, &committee)?.map(|end| end.head.end_offset),
+            None => read_synced_length(directory, &committee, None)?,
             length => length,
         };
         let has_damaged_head = synced_end.is_none() && is_head_file_damaged(directory, &committee)?;

@@ -47,8 +47,7 @@ pub struct SyncedEnd {
 
 /// Reads the copy without the storage key. It returns `None` unless that has a valid certificate.
 pub fn read_synced_end(directory: &Path, committee: &Committee) -> io::Result<Option<SyncedEnd>> {
-    let file = read_from_device(&directory.join(TAIL_COPY_FILE), 0..MAX_FILE_BYTES)?;
-    let tails = Vec::<Tail>::deserialize(&mut &file[..]).unwrap_or_default();
+    let tails = read_unauthenticated_tails(directory)?;
     for Tail { path, offset, bytes } in tails.iter().filter(|tail| !tail.is_table()) {
         let length = directory.join(path).metadata().map_or(0, |metadata| metadata.len());
         // As in recovery, a cut file counts as edited and not as torn.
@@ -56,6 +55,33 @@ pub fn read_synced_end(directory: &Path, committee: &Committee) -> io::Result<Op
             return Ok(None);
         }
     }
+    decode_synced_end(directory, committee, &tails)
+}
+
+/// Returns the length of the block stream at the copy's certificate, even if the files are truncated.
+/// With a `key`, it ignores a copy whose MAC is invalid.
+pub fn read_synced_length(
+    directory: &Path,
+    committee: &Committee,
+    key: Option<&StorageKey>,
+) -> io::Result<Option<u64>> {
+    let tails = match key {
+        Some(key) => read_tails(directory, key)?,
+        None => read_unauthenticated_tails(directory)?,
+    };
+    Ok(decode_synced_end(directory, committee, &tails)?.map(|end| end.head.end_offset))
+}
+
+fn read_unauthenticated_tails(directory: &Path) -> io::Result<Vec<Tail>> {
+    let file = read_from_device(&directory.join(TAIL_COPY_FILE), 0..MAX_FILE_BYTES)?;
+    Ok(Vec::deserialize(&mut &file[..]).unwrap_or_default())
+}
+
+fn decode_synced_end(
+    directory: &Path,
+    committee: &Committee,
+    tails: &[Tail],
+) -> io::Result<Option<SyncedEnd>> {
     let find_bytes = |name: &str| {
         let tail = tails.iter().find(|tail| Path::new(&tail.path).starts_with(name));
         tail.map(|tail| tail.bytes.clone()).unwrap_or_default()
