@@ -7,7 +7,8 @@
 **Cause.** The scanner skipped a corrupt record, and never read beyond the remaining certificates.
 
 **Fix.** A scan fails if `head` is missing or damaged and intact blocks with entries follow. A restore of a snapshot counts them as omitted.
-A `head` that is cut at a record boundary still passes, because an interrupted commit leaves the same.
+A `head` that is cut at a record boundary still passes, because an interrupted commit leaves the same. No fix was tried: refusing that state would fail
+the backup of a running or killed validator. `head_file_truncated_at_a_record_boundary_hides_no_entries` is expected to fail.
 
 **Test.** `damaged_head_file_fails_a_scan_only_if_it_hides_entries`.
 

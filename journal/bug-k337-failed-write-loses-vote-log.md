@@ -27,3 +27,5 @@ the record of a failed fsync to be recovered, and now expects it to be absent.
 **Open.** If `certificates` was never synced, the outage can leave all its blocks unreadable. `check_file_readable` takes that
 for a read outage, so each recovery fails, although the vote log is intact. No fix was tried.
 `ledger_opens_after_a_failed_write_leaves_only_unsynced_certificates_unreadable` is expected to fail.
+Skipping the check if `durable-length` is 0 was not shown to be safe: a sync makes `certificates` durable before it writes that length,
+and an outdated length is trusted, so a read outage could then remove synced certificates ([K20](bug-k20-read-outage.md)).

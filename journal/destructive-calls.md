@@ -26,6 +26,7 @@ replacement is durable. This is a model-made list of the calls, without fault in
 | `merge_runs` | Deletes its inputs | After the checkpoint that names the output is durable |
 | `TradeIndex::open`, `clear_entries`, `merge_last_runs` | Deletes runs | They are derived, and have the index's own names |
 | `VoteLog::open` | Cuts a torn tail | After a whole read, and beyond every recorded sync |
+| `remove_unsynced_bytes` | Truncates the vote log after a failed write or fsync | Only to the length of the last successful fsync, a sector boundary. No later vote was sent, and the log is poisoned ([K337](bug-k337-failed-write-loses-vote-log.md)) |
 | `rename_damaged_files` | Renames a lost log | It is kept |
 | `LogPruner::prune`, `start_file` | Overwrites an old log file | After the next file and the ledger are synced |
 | `rewrite_records` | Prunes the old log | After the same records are durable under the new key |

@@ -9,6 +9,24 @@ use crate::repair::{repair_ledger, scan_directory};
 use crate::support::*;
 
 #[test]
+#[should_panic(expected = "the scan omitted certified blocks without an error")]
+fn head_file_truncated_at_a_record_boundary_hides_no_entries() {
+    let options = LedgerOptions { key: build_options().key, ..LedgerOptions::default() };
+    let mut test = TestLedger::with_options(5, options);
+    test.ledger.get_syncer().sync().unwrap();
+    test.commit_blocks(3);
+    let (directory, blocks) = test.close_ledger();
+    fs::write(directory.path().join("head"), []).unwrap();
+
+    let scanner = LedgerScanner::open(directory.path(), CONSORTIUM.committee.clone());
+    let results: Vec<_> = scanner.unwrap().collect();
+    assert!(
+        results.len() == blocks.len() || results.iter().any(Result::is_err),
+        "the scan omitted certified blocks without an error"
+    );
+}
+
+#[test]
 fn damaged_head_file_fails_a_scan_only_if_it_hides_entries() {
     let options = LedgerOptions { key: build_options().key, ..LedgerOptions::default() };
     let edits: [fn(&mut Vec<u8>); 4] = [
