@@ -11,13 +11,12 @@ Also, a row that was recorded with a `request_id` is recorded again by a file th
 other files' scoped records. Those after the file's own first record do not count, so that a resumed run drops no row.
 
 Matching alone would drop a payment: February, extended by a second instalment, also has two identical rows and two records. So the file is
-refused if it lacks a row that one of the matched files has in its trades. If those files have no other row there, the input equals a
-cumulative file, and `existing` means what it says.
+refused, with each record's id (K346). The finder's script expects status 0, and so needs those ids.
 
 **Test.** `test_a_cumulative_file_matches_scoped_records` and `test_a_repeated_row_is_refused_if_the_file_lacks_rows_of_the_matching_files`
 in `system_tests/test_input.py`. All five cases failed before.
 
-**Cost.** Such a file has the costs of K36: it needs the trade index, and one more commit. A cumulative file with a corrected row is refused until
+**Cost.** Such a file has the costs of K36: it needs the trade index, and one more commit. A cumulative file is refused until
 its repeated rows have ids. Any file with both foreign and unrecorded rows is read once more.
 
 ## Still open: explicit ids

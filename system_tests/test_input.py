@@ -161,15 +161,26 @@ def test_a_cumulative_file_matches_scoped_records(trade: Trade, payment: dict[st
         rows += [payment, {"payload": month}]
         path = trade.write_json_file(*rows[-2:])
         positions += trade.submit_for_positions(path, "--matching-rows=new")
-    for month in ["april", "may"]:
-        rows += [payment, {"payload": month}]
-        path = trade.write_json_file(*rows)
-        assert trade.list_ambiguous_lines(path) == list(range(1, len(positions) + 1))
-        assert trade.submit_file(path, "--matching-rows=existing") == (2, len(positions))
-        rerun_positions = trade.submit_for_positions(path, "--matching-rows=existing")
-        assert rerun_positions[:-2] == positions
-        assert trade.count_entries() == len(rows)
-        positions = rerun_positions
+    path = trade.write_json_file(*rows, {"payload": "april"})
+    assert trade.list_ambiguous_lines(path) == [1, 2, 3, 4, 5, 6]
+    error = trade.devnet.run_failing_command("submit", "--file", path, "--matching-rows=existing")
+    recorded_ids = dict(re.findall(r"line (\d+): several files .* request_id (\S+)", error))
+    assert list(recorded_ids) == ["3", "5"]
+    assert trade.count_entries() == 6
+    for line_number, request_id in recorded_ids.items():
+        rows[int(line_number) - 1] = payment | {"request_id": request_id}
+    path = trade.write_json_file(*rows, {"payload": "april"})
+    assert trade.submit_file(path, "--matching-rows=existing") == (1, 6)
+    assert trade.submit_for_positions(path, "--matching-rows=existing")[:-1] == positions
+    assert trade.count_entries() == 7
+
+
+def test_a_further_identical_row_of_an_extended_file_is_not_dropped(trade: Trade) -> None:
+    trade.submit_file(trade.write_file("instalment"))
+    trade.submit_file(trade.write_file("instalment", "february"), "--matching-rows=new")
+    path = trade.write_file("instalment", "february", "instalment")
+    error = trade.devnet.run_failing_command("submit", "--file", path, "--matching-rows=existing")
+    assert "line 4: several files" in error
 
 
 @pytest.mark.parametrize("is_further_event", [False, True])

@@ -87,7 +87,7 @@ impl Matches<'_> {
                 .extend(own_records.skip(group.rows.len()).map(|it| (index, it.position)));
         }
         if self.meaning == Some(MatchMeaning::Existing) {
-            self.check_scoped_matches(&groups, &scoped_ids, &other_tags)?;
+            self.check_scoped_matches(&groups, &scoped_ids)?;
         }
         if !has_own_record {
             self.opening_row = self.choose_opening_row(input, &forms, &HashSet::new())?;

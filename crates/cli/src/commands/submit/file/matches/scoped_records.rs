@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow};
-use kiravale_client::record_file::{RowError, get_tag};
+use kiravale_client::record_file::RowError;
 use kiravale_types::RequestId;
 use kiravale_types::row_content::may_be_derived;
 
@@ -48,26 +48,22 @@ impl Matches<'_> {
             .collect()
     }
 
-    /// Fails if identical rows match one of `scoped_ids`, and a file that recorded one of them has
-    /// one of `other_tags`. This file may then extend only one of those files by a further event.
+    /// Fails if identical rows match one of `scoped_ids`. This file may repeat all files that recorded
+    /// them, or extend one of those by a further event.
     pub(super) fn check_scoped_matches(
         &self,
         groups: &[TextGroup],
         scoped_ids: &HashSet<RequestId>,
-        other_tags: &HashSet<u64>,
     ) -> Result<()> {
         let mut errors = RowErrors::default();
         for group in groups {
             let indexes: HashMap<_, _> =
                 group.rows.iter().map(|it| (self.get_request_id(it.index), it.index)).collect();
             let records = group.records.iter().filter(|it| indexes.contains_key(&it.request_id));
-            if !records.clone().any(|it| other_tags.contains(&get_tag(it.origin.expires_at))) {
-                continue;
-            }
             for record in records.filter(|it| scoped_ids.contains(&it.request_id)) {
                 let message = format!(
-                    "several files have recorded an identical row, and this file lacks other rows \
-                     of theirs; the record at position {} has request_id {}",
+                    "several files have recorded an identical row; the record at position {} has \
+                     request_id {}",
                     record.position, record.request_id
                 );
                 let line_number = self.file.rows[indexes[&record.request_id]].line_number;
