@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use kiravale_consensus::Message;
 use kiravale_ledger::DiskFaults;
-use kiravale_simulator::{NodeId, Packet};
+use kiravale_simulator::{LinkFaults, NodeId, Packet};
 
 use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
 
-fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
+pub fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
     let faults = DiskFaults { fsync_delay, ..DiskFaults::default() };
     nodes.iter().try_for_each(|&node| script.set_disk_faults(node, faults))
 }
@@ -151,4 +151,27 @@ fn validators_whose_builds_are_all_slow_commit_after_idle_periods() {
             commit_requests(script, 0, 20 * delay)
         });
     }
+}
+
+/// Open bug (S5): the candidate's threshold includes its own round trip, which exceeds that of its peers.
+#[test]
+#[should_panic(expected = "the elected sequencer was replaced")]
+fn rolling_restart_elects_no_distant_sequencer_that_is_replaced_for_its_disk() {
+    run_with_settings(
+        4,
+        |settings| settings.max_link_delay = Duration::ZERO,
+        |script| {
+            script.wait_for_optimistic_mode()?;
+            let [slow, fast @ ..] = script.assign_roles();
+            let faults =
+                LinkFaults { added_delay: Duration::from_millis(33), ..LinkFaults::default() };
+            script.set_link_faults(&[slow], &fast, faults);
+            script.set_link_faults(&fast, &[slow], faults);
+            set_fsync_delay(script, &[slow], Duration::from_millis(42))?;
+            script.set_request_rate(1.0);
+            script.restart_in_turn(&fast)?;
+            script.set_request_rate(5.0);
+            script.require_stable_sequencer()
+        },
+    );
 }

@@ -12,6 +12,7 @@ use kiravale_types::{AbortCause, Epoch, Mode, VoteKind};
 
 use super::{build_blocker, submit_evidence, to_index, wait_for_clearance, wait_for_conviction};
 use crate::script::{Outcome, Script, has_kind, run_optimistic, run_with_settings};
+use crate::slow_validators::set_fsync_delay;
 
 /// Longer than every observation window and minimum duration in these scripts.
 const HOLD_DURATION: Duration = Duration::from_secs(10);
@@ -215,6 +216,38 @@ fn run_with_ready_peers(script: impl Fn(&mut Script, [NodeId; 4]) -> Outcome) {
                 cluster.iter_nodes().all(|node| cluster.read_status(node).blockers.is_empty())
             })?;
             script(cluster, roles)
+        },
+    );
+}
+
+/// Open bug (A1, S5): a complaint assumes that the other candidate without a conviction is fast.
+#[test]
+#[should_panic(expected = "the elected sequencer was replaced")]
+fn slow_validators_do_not_replace_each_other_if_all_fast_ones_have_convictions() {
+    // S4: each abort doubles the minimum duration of the BFT epoch.
+    let wait_for_seal = |script: &mut Script| {
+        script.run_until("all are in optimistic mode", Duration::from_secs(300), |it| {
+            it.iter_nodes().all(|node| it.get_sequencer(node).is_some())
+        })
+    };
+    crate::script::run_with_settings(
+        7,
+        |_| {},
+        |script| {
+            wait_for_seal(script)?;
+            for fast in 2..7 {
+                convict_of_double_vote(script, fast)?;
+                script.wait_until("the flag is cleared", |it| {
+                    !it.read_status(0).peers[fast].is_flagged
+                })?;
+                wait_for_seal(script)?;
+            }
+            set_fsync_delay(script, &[0, 1], Duration::from_millis(100))?;
+            script.set_request_rate(5.0);
+            script.run_for(Duration::from_secs(6))?;
+            wait_for_seal(script)?;
+            assert!(matches!(script.get_sequencer(0), Some(0 | 1)));
+            script.require_stable_sequencer()
         },
     );
 }
