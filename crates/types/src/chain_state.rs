@@ -1,6 +1,7 @@
 //! The state that consensus derives from the ledger. It is a pure function of the blocks, so it
 //! survives restarts and is the same after catch-up.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -143,6 +144,28 @@ impl ChainState {
             registry: committee.get_genesis_registry().clone(),
             is_set_retired: false,
         }
+    }
+
+    /// Reads the state in a checkpoint of ledger format 3. Each field that it lacks gets the value
+    /// that replaying its blocks gives.
+    pub fn deserialize_format_3(reader: &mut impl io::Read) -> io::Result<Self> {
+        Ok(Self {
+            header: BorshDeserialize::deserialize_reader(reader)?,
+            head: BorshDeserialize::deserialize_reader(reader)?,
+            cut: BorshDeserialize::deserialize_reader(reader)?,
+            epoch: BorshDeserialize::deserialize_reader(reader)?,
+            mode: BorshDeserialize::deserialize_reader(reader)?,
+            epoch_start_height: BorshDeserialize::deserialize_reader(reader)?,
+            epoch_start_head: BorshDeserialize::deserialize_reader(reader)?,
+            epoch_started_at: BorshDeserialize::deserialize_reader(reader)?,
+            seed: BorshDeserialize::deserialize_reader(reader)?,
+            last_abort: BorshDeserialize::deserialize_reader(reader)?,
+            abort_backoff: BorshDeserialize::deserialize_reader(reader)?,
+            validators: BorshDeserialize::deserialize_reader(reader)?,
+            convictions: BorshDeserialize::deserialize_reader(reader)?,
+            registry: Arc::new(Registry::deserialize_format_3(reader)?),
+            is_set_retired: BorshDeserialize::deserialize_reader(reader)?,
+        })
     }
 
     /// Returns the state after `block`, a child of this state's block whose entries are `entries`.

@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use crate::governance::{Addresses, Registry, SetChange, SetChangeError};
 use crate::signed::frame_message;
 use crate::{
-    CommitCertificate, Digest, Epoch, GenerationalCache, Genesis, Height, PublicKey, Signable,
-    Signature, SignatureBatch, Signed, SignedByMany, ValidatorDescriptor, ValidatorIndex, VrfInput,
-    VrfProof,
+    CommitCertificate, Digest, Epoch, GenerationalCache, Genesis, Height, MemberId, PublicKey,
+    Signable, Signature, SignatureBatch, Signed, SignedByMany, ValidatorDescriptor, ValidatorIndex,
+    VrfInput, VrfProof,
 };
 
 /// Entries per generation of the cache of verified signatures.
@@ -26,6 +26,8 @@ pub struct Committee {
     genesis_registry: Arc<Registry>,
     number: u64,
     validators: Vec<CommitteeMember>,
+    /// The index in this set of each member that any set so far has had, by [`MemberId`].
+    member_indexes: Vec<Option<ValidatorIndex>>,
     hash: Digest,
     /// The previous set and its certificate for the seal that retired it.
     origin: Option<(Arc<Committee>, CommitCertificate)>,
@@ -36,6 +38,8 @@ pub struct Committee {
 /// One validator of a [`Committee`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CommitteeMember {
+    /// The id of its member.
+    pub id: MemberId,
     /// The name of its member.
     pub name: String,
     /// Its keys and addresses.
@@ -45,15 +49,15 @@ pub struct CommitteeMember {
 impl Committee {
     /// Returns the set that `genesis` defines.
     pub fn new(genesis: &Genesis) -> Self {
-        let members = genesis.members.iter().map(|member| CommitteeMember {
-            name: member.name.clone(),
-            validator: member.validator.clone(),
+        let members = (0..).map(MemberId).zip(&genesis.members).map(|(id, member)| {
+            CommitteeMember { id, name: member.name.clone(), validator: member.validator.clone() }
         });
         let validators: Vec<_> = members.collect();
         Self {
             ledger_id: genesis.compute_ledger_id(),
             genesis_registry: Arc::new(Registry::new(genesis)),
             number: 0,
+            member_indexes: index_members(&validators, validators.len()),
             hash: compute_set_hash(&validators),
             validators,
             origin: None,
@@ -68,12 +72,14 @@ impl Committee {
     ) -> Result<Arc<Self>, SetChangeError> {
         let SetChange { number, validators, .. } =
             SetChange::verify_certificate(self, certificate)?;
+        let mut new_ids = (self.get_member_id_count() as u16..u16::MAX).map(MemberId);
         let members = validators.into_iter().map(|member| {
+            let id = self.find_member_id(&member.name).or_else(|| new_ids.next())?;
             let Addresses { peer_address, api_address } =
                 member.addresses.or_else(|| self.find_addresses(&member.name))?;
             let (public_key, vrf_key) = (member.keys.public_key, member.keys.vrf_key);
             let validator = ValidatorDescriptor { public_key, vrf_key, peer_address, api_address };
-            Some(CommitteeMember { name: member.name, validator })
+            Some(CommitteeMember { id, name: member.name, validator })
         });
         let validators: Vec<_> =
             members.collect::<Option<_>>().ok_or(SetChangeError::NotNextSet(number))?;
@@ -81,6 +87,7 @@ impl Committee {
             ledger_id: self.ledger_id,
             genesis_registry: self.genesis_registry.clone(),
             number,
+            member_indexes: index_members(&validators, self.get_member_id_count()),
             hash: compute_set_hash(&validators),
             validators,
             origin: Some((self.clone(), certificate.clone())),
@@ -96,6 +103,27 @@ impl Committee {
     /// Returns the validators, in order of index.
     pub fn get_validators(&self) -> &[CommitteeMember] {
         &self.validators
+    }
+
+    /// Returns the id of the member of `validator`.
+    pub fn get_member_id(&self, validator: ValidatorIndex) -> Option<MemberId> {
+        self.validators.get(validator.as_usize()).map(|member| member.id)
+    }
+
+    /// Returns the index of the validator of `member`, if that is in this set. It takes constant time.
+    pub fn find_member_index(&self, member: MemberId) -> Option<ValidatorIndex> {
+        *self.member_indexes.get(member.as_usize())?
+    }
+
+    /// Returns the id of the member `name`, if this set or an earlier one has it.
+    pub fn find_member_id(&self, name: &str) -> Option<MemberId> {
+        let mut members = self.iter_sets().flat_map(|set| &set.validators);
+        members.find(|member| member.name == name).map(|member| member.id)
+    }
+
+    /// Returns the number of members of this set and the earlier ones. Their ids are below it.
+    pub fn get_member_id_count(&self) -> usize {
+        self.member_indexes.len()
     }
 
     /// Returns the least height of a block that this set commits, or 0 for the first set.
@@ -296,6 +324,19 @@ impl Committee {
 /// Returns q = n - f for `validator_count` validators.
 pub(crate) fn compute_quorum(validator_count: usize) -> usize {
     validator_count - validator_count.saturating_sub(1) / 3
+}
+
+/// Returns the indexes of `validators` by member id, for at least `min_id_count` ids.
+fn index_members(
+    validators: &[CommitteeMember],
+    min_id_count: usize,
+) -> Vec<Option<ValidatorIndex>> {
+    let id_counts = validators.iter().map(|member| member.id.as_usize() + 1);
+    let mut indexes = vec![None; id_counts.fold(min_id_count, usize::max)];
+    for (index, member) in (0..).map(ValidatorIndex).zip(validators) {
+        indexes[member.id.as_usize()] = Some(index);
+    }
+    indexes
 }
 
 fn compute_set_hash(validators: &[CommitteeMember]) -> Digest {

@@ -55,8 +55,14 @@ define_counter!(
     Position
 );
 define_integer!(
-    /// The index of a validator, and of its member and lane, in one validator set.
+    /// The index of a validator in one validator set.
     ValidatorIndex,
+    u16
+);
+define_integer!(
+    /// The permanent id of a member: the number of other members that were in a validator set before
+    /// it. A member that is removed and added again keeps it. A new member has none until its seal.
+    MemberId,
     u16
 );
 define_integer!(
@@ -85,6 +91,13 @@ pub struct RequestId(pub [u8; 16]);
 
 impl ValidatorIndex {
     /// Returns the index as a slice index.
+    pub fn as_usize(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl MemberId {
+    /// Returns the id as a slice index.
     pub fn as_usize(self) -> usize {
         self.0.into()
     }

@@ -53,7 +53,9 @@ pub use encoding::DecodeError;
 pub use generational_cache::GenerationalCache;
 pub use genesis::{Auditor, Genesis, GenesisError, Member, ValidatorDescriptor};
 pub use governance::{Addresses, Registry, Role, ValidatorSetHistory};
-pub use identifiers::{Epoch, Height, Position, RequestId, Timestamp, ValidatorIndex, View};
+pub use identifiers::{
+    Epoch, Height, MemberId, Position, RequestId, Timestamp, ValidatorIndex, View,
+};
 pub use keys::{PublicKey, RandomizedKey, SecretKey, Signature};
 pub use position_range::PositionRange;
 pub use read_barrier::ReadBarrier;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ahash::AHashMap;
 use bytes::Bytes;
-use kiravale_types::governance::{EntryLocation, GovernanceError, MemberId, RuleVersion};
+use kiravale_types::governance::{EntryLocation, GovernanceError, RegistryIndex, RuleVersion};
 use kiravale_types::{Position, PublicKey, Registry, Request, Role};
 
 use crate::SkipReason;
@@ -26,7 +26,7 @@ pub struct RoleCache {
 pub struct Signer {
     pub role: Option<Role>,
     /// See [`crate::IdQuery::member`].
-    pub member: Option<MemberId>,
+    pub member: Option<RegistryIndex>,
 }
 
 /// The registry at the next position of the block under construction.

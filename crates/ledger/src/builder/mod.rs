@@ -90,7 +90,7 @@ impl BlockBuilder {
         index: &impl RequestIndex,
     ) -> io::Result<Option<Arc<ChainState>>> {
         let mut built = self.build_block(draft, index, RuleVersion::Current)?;
-        for rules in [RuleVersion::Second, RuleVersion::First] {
+        for rules in [RuleVersion::Third, RuleVersion::Second, RuleVersion::First] {
             let hash = built.as_ref().map(|it| it.block.hash);
             if draft.voted_hash.is_some() && draft.voted_hash != hash {
                 built = self.build_block(draft, index, rules)?;

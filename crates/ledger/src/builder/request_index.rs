@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use ahash::AHashMap;
-use kiravale_types::governance::MemberId;
+use kiravale_types::governance::RegistryIndex;
 use kiravale_types::{Position, PublicKey, Registry, RequestId, RequestKey};
 
 use crate::LedgerBlock;
@@ -34,7 +34,7 @@ pub struct IdQuery {
     /// The id and one signer.
     pub key: RequestKey,
     /// The member whose client keys share the id, or `None` if it is that signer's alone.
-    pub member: Option<MemberId>,
+    pub member: Option<RegistryIndex>,
 }
 
 /// A [`RequestIndex`] in memory.

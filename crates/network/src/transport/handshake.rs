@@ -20,7 +20,7 @@ use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// The dialer's first byte follows TCP's handshake at once, whatever the round trip.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_HELLO_TIMEOUT: Duration = Duration::from_secs(5);

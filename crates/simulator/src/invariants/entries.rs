@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use kiravale_types::governance::MemberId;
+use kiravale_types::governance::RegistryIndex;
 use kiravale_types::{Position, PublicKey, Registry, Request, RequestId, RequestKey};
 
 use super::Violation;
@@ -20,7 +20,7 @@ pub(crate) struct EntryLog {
 /// The signers among which a request id is unique (R2).
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum IdOwner {
-    Member(MemberId),
+    Member(RegistryIndex),
     SystemKey(PublicKey),
 }
 

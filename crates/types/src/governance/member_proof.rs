@@ -123,7 +123,7 @@ impl Registry {
             GovernanceAction::AddValidator { member, keys, .. }
             | GovernanceAction::RotateValidatorKey { member, keys },
         ) = action
-            && rules == RuleVersion::Current
+            && rules >= RuleVersion::Third
             && self.proof_index.is_reserved_for_other(&keys.public_key, member, rules)
         {
             return Err(GovernanceError::InvalidKey);
@@ -208,7 +208,7 @@ impl ProofIndex {
     /// Returns whether `rules` reserve `key` for a member other than `member`.
     fn is_reserved_for_other(&self, key: &PublicKey, member: &str, rules: RuleVersion) -> bool {
         let reduced_quorum_holder =
-            self.reduced_quorum_reservations.get(key).filter(|_| rules == RuleVersion::Current);
+            self.reduced_quorum_reservations.get(key).filter(|_| rules >= RuleVersion::Third);
         self.reservations.get(key).into_iter().chain(reduced_quorum_holder).any(|it| it != member)
     }
 

@@ -17,7 +17,7 @@ pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, Validat
 pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;
 pub use registry::{
-    AuditorRecord, MemberId, MemberRecord, MemberStatus, Registry, Role, Suspension,
+    AuditorRecord, MemberRecord, MemberStatus, Registry, RegistryIndex, Role, Suspension,
 };
 pub use rule_versions::RuleVersion;
 pub(crate) use rules::is_name_valid;

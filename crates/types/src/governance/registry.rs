@@ -2,6 +2,7 @@
 //! them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,10 +36,10 @@ pub struct Registry {
     pub(super) current_rules_position: Option<Position>,
 }
 
-/// A member's permanent number: the first index of its name in [`Registry::get_members`]. A member
+/// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
 /// that is removed and added again keeps it, and with it its request ids (R2).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct MemberId(pub u32);
+pub struct RegistryIndex(pub u32);
 
 /// What the registry records about one member.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -175,6 +176,22 @@ impl Registry {
         }
     }
 
+    /// See [`crate::ChainState::deserialize_format_3`].
+    pub(crate) fn deserialize_format_3(reader: &mut impl io::Read) -> io::Result<Self> {
+        Ok(Self {
+            set_number: BorshDeserialize::deserialize_reader(reader)?,
+            max_validator_count: BorshDeserialize::deserialize_reader(reader)?,
+            members: BorshDeserialize::deserialize_reader(reader)?,
+            auditors: BorshDeserialize::deserialize_reader(reader)?,
+            keys: BorshDeserialize::deserialize_reader(reader)?,
+            proposals: BorshDeserialize::deserialize_reader(reader)?,
+            obsolete_positions: BorshDeserialize::deserialize_reader(reader)?,
+            proof_index: BorshDeserialize::deserialize_reader(reader)?,
+            damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
+            current_rules_position: BorshDeserialize::deserialize_reader(reader)?,
+        })
+    }
+
     /// Returns the number of the current validator set.
     pub fn get_set_number(&self) -> u64 {
         self.set_number
@@ -207,10 +224,10 @@ impl Registry {
     }
 
     /// Returns the member of `key` if that is or was a client key. It never changes.
-    pub fn find_client_member(&self, key: &PublicKey) -> Option<MemberId> {
+    pub fn find_client_member(&self, key: &PublicKey) -> Option<RegistryIndex> {
         let number = self.keys.get(key).filter(|record| record.is_client())?.get_member()?;
         let name = &self.members[number as usize].validator.name;
-        Some(MemberId(self.members.iter().position(|it| it.validator.name == *name)? as u32))
+        Some(RegistryIndex(self.members.iter().position(|it| it.validator.name == *name)? as u32))
     }
 
     /// Returns the name of the member that holds or held `key`. It never changes.

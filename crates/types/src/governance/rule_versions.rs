@@ -6,7 +6,7 @@ use super::{EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, R
 use crate::{PublicKey, Request};
 
 /// The rules by which a block's entries are chosen.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RuleVersion {
     /// Validator protocol 1: an id is unique per key, no key is reserved (G6), a label is an ordinary
     /// `after`, and a damage record is malformed.
@@ -15,6 +15,8 @@ pub enum RuleVersion {
     /// quorum (G1), a proposal outlasts the removal of its subject (G2), and only the true quorum
     /// reserves a key (G6).
     Second,
+    /// Validator protocol 3.
+    Third,
     /// The rules of every new block.
     Current,
 }
@@ -31,7 +33,7 @@ impl Registry {
             self.check_provability(request, rules)?;
         }
         let find_signer = || self.find_governing_member(&request.get_client());
-        let is_current = rules == RuleVersion::Current;
+        let is_current = rules >= RuleVersion::Third;
         match GovernanceEntry::decode(request.get_payload()) {
             Ok(GovernanceEntry::Damage { .. }) if rules == RuleVersion::First => {
                 Err(GovernanceError::Malformed)

@@ -226,6 +226,8 @@ impl Registry {
                 let members = self.members.iter();
                 let count = members.filter(|member| member.status != MemberStatus::Removed).count();
                 require(count < self.get_max_validator_count(), Error::ValidatorCount)?;
+                // Each member that the ledger has ever had needs a `MemberId`.
+                require(self.members.len() < u16::MAX.into(), Error::ValidatorCount)?;
                 require(*governance_key != keys.public_key, Error::InvalidKey)?;
                 self.check_new_key(governance_key)?;
                 self.check_validator_keys(keys)

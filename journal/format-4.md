@@ -1,0 +1,113 @@
+# The formats of release 0.4.0, specified together
+
+**Problem.** Live set changes, upgrades, quotas, streams, encryption and four bug fixes each add signed or stored bytes. Added one by one, they
+would compete for variant numbers and need a migration each. This entry allocates all of them. It is a plan: `docs/formats.md` specifies each part
+once it is built, and then takes precedence. The notation is that of `docs/formats.md`.
+
+## Rules
+
+1. Released bytes keep their meaning. A change adds a variant, a kind or a version, and decoders keep the old ones.
+2. The envelope and leaf of a plain record, the header, the votes and the `set_change` payload do not change. So a 0.3.0 verifier accepts
+   the certificate of a plain record, also after a set change.
+3. Whatever a 0.3.0 reader could misread has an unknown version, kind or variant, so it fails to decode.
+4. A changed block rule applies under `RuleVersion::Current` only. `RuleVersion::Third` completes the blocks that 0.3.0 had voted for.
+5. Replaying released history leaves every new field of the chain state at its default. A validator that loads a checkpoint of format 3, with
+   `ChainState::deserialize_format_3`, and one that replays the blocks must reach the same state.
+6. Every new signature, hash and MAC has a tag of its own.
+
+## Member ids
+
+A `MemberId` is a `u16`: the number of other members that were in a validator set before the member's first. It follows from the genesis file
+and `validator-sets.json`, so clients and offline verifiers compute it. A member that is added again keeps it.
+
+The registry's own index was the obvious choice, and fails: it counts candidates that never joined, which no set change shows. The cost is that a
+new member has no id until its seal, so links name a candidate by its key.
+
+## Allocations
+
+| Space | New values |
+|---|---|
+| Envelope version | 2: with stream updates |
+| Entry kind | 134 `rejection` |
+| Leaf prefix | 0x03: a record with updates. 0x04: a rejection. 0x02 is taken by served leaves |
+| Batch version | 2: `owner` is a `MemberId` |
+| Governance entry | 5 cancel, 6 stage protocol |
+| Governance action | 13 add validator with a proof, 14 activate protocol, 15 set quota, 16 register encryption key, 17 register client with attributes, 18 reassign stream |
+| Complaint cause | 6 planned stop (`u16`) |
+| Receipt query | 3 `member_request`, 4 `stream` |
+| Offense | 4 `false_absence` |
+| Exit status | 5 stream rejection, 6 the end of a stored ledger is unknown, 7 incomplete cross-check |
+| `ledger/format` | 4, with the manifest and the storage secret |
+
+## Governance
+
+| Structure | Fields | Meaning |
+|---|---|---|
+| cancel | none | It takes the request id of a rejected entry, which R2 then excludes for good |
+| add validator | `member`, governance `key`, its `proof`, keys, addresses | Action 4 is only replayed. The proof is that of a governance key, for this ledger id or for 32 zero bytes |
+| stage protocol | `protocol: option<u16>` | Signed by a validator key. None withdraws |
+| activate protocol | `protocol: u16` | The registry, and not the `set_change` payload, says which seal activates it (rule 2) |
+| set quota | `member: option<string>`, `capacity_bytes: u64`, `refill_bytes_per_day: u64` | Without a member it sets the default |
+| register encryption key | holder (0 member, 1 auditor, each with a name), X25519 `key` | A member's own action. A member proof covers it |
+| register client with attributes | `member`, proven key, `is_read_only: bool`, `label: string` | |
+| reassign stream | `stream_id`, `expected_version: u64`, writers | |
+
+By rule 5, no bucket is charged before the first block of protocol 4. That block must therefore be recognizable in the ledger: it is the first with
+a seal of version 2, or with an input of a later layout.
+
+## Seals
+
+A seal of version 2 starts with `0xFFFF`, which is no sequencer's index, and the version `u8`. Its Matches are signed under `kiravale/match/v2`, and
+add `sync_duration_ms: u16` for the election. A handover keeps its layout.
+
+## Receipts and evidence
+
+| Structure | Fields |
+|---|---|
+| query `member_request` | `member: string`, `request_id: uuid`. It matches the records of every client key of that member |
+| query `stream` | `stream_id: digest`. It matches the entries that made a version of that stream |
+| offense `false_absence` | a false response, `member_proof: list<certificate>` for the signer of the omitted entry |
+
+A false response may accuse any registered key, so that it covers replicas.
+
+## Streams
+
+```
+name_key  = the Ed25519 key with the seed hash("kiravale/stream-name/v1", ledger_id || name: string)
+stream_id = hash("kiravale/stream-id/v1", ledger_id || owner: option<u16> || public name_key)
+```
+
+| Structure | Fields |
+|---|---|
+| envelope, version 2 | The fields of version 1, a `u8` count from 1 to 8, and the updates in increasing order of `stream_id`. Signed under `kiravale/request/v2` |
+| update | `owner: option<u16>`, public `name_key`, `expected_version: option<u64>`, `next_writers: option<writers>`, `name_proof: option<signature>` |
+| writers | 0 `nobody`, 1 `anyone`, 2 members: `list<u16>`, 1 to 16 |
+| name proof | The name key's signature of `statement("kiravale/stream-creation/v1", member: u16 \|\| request_id)`. Creating an unowned stream needs it |
+| rejection | The signed envelope, `update_index: u8`, reason (0 version, 1 writer, 2 owner), and the stream's `version: u64`, `last_position: option<u64>`, `last_writer: option<u16>` |
+
+```
+leaf of a record with updates = SHA-256(0x03 || height || timestamp || envelope || signature || one resulting version: u64 per update)
+leaf of a rejection           = SHA-256(0x04 || height || timestamp || rejection)
+```
+
+Stored blocks, archives (version 2) and certificates (version 3) carry the bytes after the timestamp, and then the payload if there is one.
+A stream proof is the JSON object `{version: 1, name, owner, entries: [certificate], receipts: [signed receipt], set_changes}`.
+
+## Compact certificates
+
+They need no new format. `set_changes` is optional in version 2, so a compact file omits it, and is undecided without `validator-sets.json`.
+
+## Confidential payloads
+
+Validators see an ordinary payload. The suite is HPKE in base mode with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
+
+| Structure | Fields |
+|---|---|
+| encrypted payload | `KVCRYPT`, version `u8` (1), `key_commitment: digest`, a `u8` count, the recipients, the ciphertext |
+| recipient | The first 8 bytes of `hash("kiravale/encryption-key-id/v1", key)`, the encapsulated key (32), the sealed content key (48) |
+| context | `ledger_id`, `member: u16`, `request_id`. It is HPKE's `info` after the tag `kiravale/content-key/v1`, and the ciphertext's associated data |
+| key commitment | `hash("kiravale/key-commitment/v1", context \|\| content key)` |
+| attachment payload | `KVATTCH`, version `u8` (1), `hash("kiravale/attachment/v1", salt: 32 bytes \|\| content)` |
+| disclosure | The JSON object `{version: 1, certificate, content_key}` |
+
+Each content key encrypts one payload, with a nonce of zeros. With three recipients a payload grows by 321 bytes.
