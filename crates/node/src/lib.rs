@@ -3,49 +3,32 @@
 //! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
 mod api;
-mod backup;
-mod catch_up;
-mod challenges;
-mod clock;
-mod config;
-mod core_handle;
-mod damage_reporter;
-mod data_directory;
-mod directory_lock;
-mod doctor;
+mod common;
 mod driver;
-#[cfg(feature = "fault-injection")]
-mod faults;
-mod governance_submitter;
-mod identity_files;
-mod instance;
-mod key_replacement;
-mod log_recovery;
-mod logging;
 mod membership;
 mod monitoring;
-mod node;
-mod process;
-mod queue;
-mod reconstruction;
-mod state_replacement;
-mod verification;
-mod volumes;
+mod operator;
+mod peers;
+mod storage;
+mod sync;
+mod wiring;
 
 #[cfg(feature = "fault-injection")]
 pub use api::FalseHistorySettings;
-pub use backup::{
+pub use common::config::NodeConfig;
+pub use common::core_handle::CoreHandle;
+#[cfg(feature = "fault-injection")]
+pub use common::faults::FaultSettings;
+pub use monitoring::serve_plain_http;
+pub use operator::backup::{
     ConfigSource, RestoreReport, check_ledger_complete, create_backup, is_finished_backup,
     restore_backup,
 };
-pub use config::NodeConfig;
-pub use core_handle::CoreHandle;
-pub use data_directory::{DataDirectory, init_data_directory};
-pub use directory_lock::DirectoryLock;
-pub use doctor::{Finding, Severity, diagnose_validator};
-#[cfg(feature = "fault-injection")]
-pub use faults::FaultSettings;
-pub use monitoring::serve_plain_http;
-pub use node::Node;
-pub use process::{LoggedFailure, RunOptions, disable_core_dumps, raise_open_file_limit, run_node};
-pub use reconstruction::reconstruct_vote_log;
+pub use operator::doctor::{Finding, Severity, diagnose_validator};
+pub use operator::reconstruction::reconstruct_vote_log;
+pub use storage::data_directory::{DataDirectory, init_data_directory};
+pub use storage::directory_lock::DirectoryLock;
+pub use wiring::node::Node;
+pub use wiring::process::{
+    LoggedFailure, RunOptions, disable_core_dumps, raise_open_file_limit, run_node,
+};

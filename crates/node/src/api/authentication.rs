@@ -12,7 +12,7 @@ use kiravale_types::{PublicKey, Role};
 use super::Handlers;
 use super::governance::KeyRefusal;
 use super::limits::{Connection, LimitError};
-use crate::clock::ClockReading;
+use crate::common::clock::ClockReading;
 
 /// After this many invalid signatures a connection's tokens are refused without verification.
 const MAX_FAILURE_COUNT: usize = 8;

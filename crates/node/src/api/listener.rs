@@ -37,7 +37,7 @@ use super::grpc::{build_retry_status, negotiates_credit};
 use super::http2::serve_http2;
 use super::limits::{Call, Connection, ConnectionTable, LimitError};
 use super::routing::Services;
-use crate::data_directory::find_own_descriptor;
+use crate::storage::data_directory::find_own_descriptor;
 
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
 pub(super) const MAX_MESSAGE_BYTES: usize = 1 << 20;

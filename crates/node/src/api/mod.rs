@@ -48,11 +48,11 @@ use self::reads::ReadResources;
 #[cfg(any(test, feature = "fault-injection"))]
 pub use self::reads::false_history::FalseHistorySettings;
 use self::uploads::Uploads;
-use crate::catch_up::Responder;
-use crate::clock::WallClock;
-use crate::core_handle::CoreHandle;
+use crate::common::clock::WallClock;
+use crate::common::core_handle::CoreHandle;
+use crate::common::verification::VerificationPool;
 use crate::monitoring::check_readiness;
-use crate::verification::VerificationPool;
+use crate::sync::catch_up::Responder;
 
 /// What the API needs from the rest of the validator.
 pub struct ApiContext {

@@ -15,17 +15,17 @@ use kiravale_network::{Channel, Priority, Transport};
 use kiravale_types::encoding::encode;
 use tokio::sync::watch;
 
-use super::ledger_thread::{LedgerCommand, LedgerQueue};
-use super::log_thread::{LogCommand, LogQueue};
 use super::stage_trace::StageTrace;
 use crate::api::Api;
-use crate::catch_up::CatchUpGoal;
-use crate::clock::WallClock;
-use crate::core_handle::{CoreHandle, QueuedEvent};
+use crate::common::clock::WallClock;
+use crate::common::core_handle::{CoreHandle, QueuedEvent};
 #[cfg(feature = "fault-injection")]
-use crate::faults::CoreFaults;
+use crate::common::faults::CoreFaults;
+use crate::common::verification::VerificationPool;
 use crate::monitoring::Stage;
-use crate::verification::VerificationPool;
+use crate::storage::ledger_thread::{LedgerCommand, LedgerQueue};
+use crate::storage::log_thread::{LogCommand, LogQueue};
+use crate::sync::catch_up::CatchUpGoal;
 
 /// The shortest time between the starts of two rounds. Under load the thread then wakes once for
 /// many messages; an event that finds it idle is handled at once.

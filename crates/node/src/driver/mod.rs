@@ -12,10 +12,6 @@
 //! | `transport` | peers' frames | `Message`, `Batch`, `PeerConnected`, `PeerDisconnected`, `MessagesDelayed` |
 
 pub mod core_thread;
-pub mod integrity;
-pub mod ledger_thread;
-pub mod log_thread;
-pub mod peer_input;
 mod stage_trace;
 
 /// A third of the default scheduling weight, so that other programs cannot starve a ledger check.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use crate::core_handle::CoreHandle;
+use crate::common::core_handle::CoreHandle;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -122,13 +122,13 @@ mod tests {
     use super::*;
     use crate::NodeConfig;
     use crate::api::{Api, ApiContext};
-    use crate::catch_up::tests::{TEST_TIMEOUT, certify_range, sign_refused_entry};
-    use crate::clock::WallClock;
-    use crate::driver::ledger_thread::{
+    use crate::common::clock::WallClock;
+    use crate::common::verification::VerificationPool;
+    use crate::membership::create_client;
+    use crate::storage::ledger_thread::{
         LedgerCommand, LedgerQueue, LedgerThread, run_append_thread,
     };
-    use crate::membership::create_client;
-    use crate::verification::VerificationPool;
+    use crate::sync::catch_up::tests::{TEST_TIMEOUT, certify_range, sign_refused_entry};
 
     #[tokio::test]
     async fn a_replica_that_cannot_apply_a_certified_block_stops_serving() {

@@ -9,10 +9,10 @@ use tokio::time::sleep;
 
 use super::voting_preconditions::check_voting_preconditions;
 use crate::NodeConfig;
-use crate::data_directory::find_own_descriptor;
-use crate::driver::integrity::IntegrityContext;
-use crate::governance_submitter::GovernanceSubmitter;
-use crate::log_recovery::replace_lost_log;
+use crate::membership::governance_submitter::GovernanceSubmitter;
+use crate::storage::data_directory::find_own_descriptor;
+use crate::storage::log_recovery::replace_lost_log;
+use crate::sync::integrity::IntegrityContext;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The delay after a submission, in which the ledger normally receives the entry.

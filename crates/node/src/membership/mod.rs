@@ -11,8 +11,9 @@
 //! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
 //! | The registry awaits this validator's Match | If it could vote, it re-reads its ledger and submits the Match |
 
-mod discovery;
+pub mod damage_reporter;
 mod follower;
+pub mod governance_submitter;
 mod ledger_match;
 mod voting_preconditions;
 
@@ -26,11 +27,11 @@ use kiravale_network::Channel;
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::time::sleep;
 
-pub(crate) use self::discovery::SetDiscovery;
 pub(crate) use self::follower::{Follower, build_follower_status};
 pub(crate) use self::ledger_match::submit_matches;
 use crate::api::Api;
-use crate::core_handle::CoreHandle;
+use crate::common::core_handle::CoreHandle;
+use crate::peers::discovery::SetDiscovery;
 
 /// How long an instance outlives its seal. Peers receive the certificate meanwhile, and clients
 /// their outcomes.

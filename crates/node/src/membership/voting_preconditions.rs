@@ -9,7 +9,7 @@ use kiravale_network::socket::bind_listener;
 use tokio::time::timeout;
 
 use crate::NodeConfig;
-use crate::governance_submitter::GovernanceSubmitter;
+use crate::membership::governance_submitter::GovernanceSubmitter;
 
 /// The most by which the clocks of two correct validators differ (R5).
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(10);

@@ -34,7 +34,7 @@ pub use self::http_server::serve_plain_http;
 pub(crate) use self::progress::ProgressProbes;
 pub(crate) use self::stages::{Stage, StageMetrics};
 use crate::api::Api;
-use crate::damage_reporter::DamageReporter;
+use crate::membership::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
 /// The default lifetime of a request, which then expires on arrival.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kiravale_ledger::{LedgerReader, measure_pending_file_operation};
 use parking_lot::Mutex;
 
-use crate::queue::WorkQueue;
+use crate::common::queue::WorkQueue;
 
 /// Twice the time in which commits must resume. Overload lengthens queues, but no single step.
 const MAX_STEP_DURATION: Duration = Duration::from_secs(10);

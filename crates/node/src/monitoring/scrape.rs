@@ -13,8 +13,8 @@ use strum::IntoEnumIterator;
 
 use super::Monitor;
 use crate::api::Api;
-use crate::logging::count_dropped_lines;
-use crate::volumes::{DiskSpace, measure_disk_spaces};
+use crate::common::logging::count_dropped_lines;
+use crate::storage::volumes::{DiskSpace, measure_disk_spaces};
 
 /// The metrics of one scrape.
 struct Scrape(Registry);

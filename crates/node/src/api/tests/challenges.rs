@@ -11,8 +11,8 @@ use kiravale_types::{Position, ValidatorIndex};
 
 use super::cluster::{Cluster, wait_for};
 use crate::api::FalseHistorySettings;
-use crate::challenges::challenge_peers;
-use crate::core_handle::CoreHandle;
+use crate::common::core_handle::CoreHandle;
+use crate::sync::challenges::challenge_peers;
 
 #[tokio::test]
 async fn only_wrong_bytes_and_repeated_refusal_fail_a_challenge() {

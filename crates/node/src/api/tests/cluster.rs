@@ -23,8 +23,8 @@ use tokio::task::JoinHandle;
 use super::lying_server::{LyingService, Tampering};
 use crate::api::grpc::GrpcService;
 use crate::api::{Api, ApiContext, listener};
-use crate::core_handle::CoreHandle;
-use crate::verification::VerificationPool;
+use crate::common::core_handle::CoreHandle;
+use crate::common::verification::VerificationPool;
 
 /// It only turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -196,7 +196,7 @@ impl FakeValidator {
         thread::spawn(move || worker.run_primary_worker());
         let api = Api::new(ApiContext {
             key_succession: Default::default(),
-            clock: Arc::new(crate::clock::WallClock::load(
+            clock: Arc::new(crate::common::clock::WallClock::load(
                 directory,
                 &kiravale_ledger::StorageKey::PUBLIC,
                 Duration::ZERO,

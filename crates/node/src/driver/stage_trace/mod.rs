@@ -15,7 +15,7 @@ use kiravale_types::{
     Batch, BatchId, BlockDraft, Digest, Header, Height, Timestamp, ValidatorIndex, Vote, VoteKind,
 };
 
-use crate::core_handle::QueuedEvent;
+use crate::common::core_handle::QueuedEvent;
 use crate::monitoring::{Stage, StageMetrics};
 
 /// The most traced blocks, and the most traced batches of one lane. The oldest is dropped.

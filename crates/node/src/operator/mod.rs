@@ -1,0 +1,5 @@
+//! Operator tools, which run outside the validator's process.
+
+pub mod backup;
+pub mod doctor;
+pub mod reconstruction;

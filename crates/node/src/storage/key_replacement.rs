@@ -1,0 +1,176 @@
+//! Replaces a validator's key file at a rotation, and keeps the old key's signature of the new one.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use kiravale_ledger::{Disk, read_from_device};
+use kiravale_proto::KeySuccession;
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::key_file::read_key_file;
+use kiravale_types::{Digest, PublicKey, SecretKey};
+use tempfile::NamedTempFile;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use crate::DataDirectory;
+use crate::storage::data_directory::read_next_key;
+use crate::storage::volumes::is_volatile;
+
+const SUCCESSION_FILE: &str = "key-succession";
+const MAX_SUCCESSION_BYTES: u64 = 4096;
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+/// Returns no rotation if the file is missing or invalid. Callers of the API verify the signatures.
+pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
+    let path = data_directory.join(SUCCESSION_FILE);
+    read_succession_file(&path).unwrap_or_else(|error| {
+        tracing::warn!(%error, ?path, "ignoring the signatures of retired validator keys");
+        KeySuccession::default()
+    })
+}
+
+/// Atomically and durably stores `succession` in a data directory or a backup.
+pub(crate) fn store_key_succession(directory: &Path, succession: &KeySuccession) -> io::Result<()> {
+    Disk::default().replace_file(&directory.join(SUCCESSION_FILE), &encode(succession))
+}
+
+/// Replaces `old_key` by the next key file, which holds `new_key`. The caller syncs `data_directory`.
+pub(crate) fn move_next_key(
+    data_directory: &Path,
+    ledger_id: &Digest,
+    old_key: &SecretKey,
+    new_key: PublicKey,
+) -> io::Result<()> {
+    if let Err(error) = record_rotation(data_directory, ledger_id, old_key, new_key) {
+        tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
+    }
+    let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
+        .map(|name| data_directory.join(name));
+    replace_key_file(&key_path, &next_path)?;
+    tracing::info!("rotated the validator key");
+    Ok(())
+}
+
+/// Repeats a failed [`move_next_key`] while only the next key file holds `live_key`, because the next
+/// rotation needs that file's name.
+pub(crate) async fn retry_key_move(
+    data_directory: PathBuf,
+    ledger_id: Digest,
+    live_key: PublicKey,
+) {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        sleep(delay).await;
+        let path = data_directory.clone();
+        if let Ok(Ok(())) = spawn_blocking(move || move_live_key(&path, &ledger_id, live_key)).await
+        {
+            return;
+        }
+        delay = MAX_RETRY_DELAY.min(2 * delay);
+    }
+}
+
+fn move_live_key(data_directory: &Path, ledger_id: &Digest, live_key: PublicKey) -> Result<()> {
+    if read_next_key(data_directory)?.is_none_or(|key| key.get_public_key() != live_key) {
+        return Ok(());
+    }
+    let old_key = read_key_file(&data_directory.join(DataDirectory::KEY_FILE))?;
+    if old_key.get_public_key() != live_key {
+        move_next_key(data_directory, ledger_id, &old_key, live_key)?;
+        File::open(data_directory)?.sync_all()?;
+    }
+    Ok(())
+}
+
+/// Durably adds the signature of `new_key` by `old_key`.
+fn record_rotation(
+    data_directory: &Path,
+    ledger_id: &Digest,
+    old_key: &SecretKey,
+    new_key: PublicKey,
+) -> io::Result<()> {
+    let mut succession = load_key_succession(data_directory);
+    succession.add_rotation(ledger_id, old_key, new_key);
+    store_key_succession(data_directory, &succession)
+}
+
+fn read_succession_file(path: &Path) -> Result<KeySuccession> {
+    let bytes = read_from_device(path, 0..MAX_SUCCESSION_BYTES)?;
+    Ok(if bytes.is_empty() { KeySuccession::default() } else { decode(&bytes)? })
+}
+
+/// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic
+/// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of
+/// both paths.
+fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
+    Disk::default().sync_foreign_file(next_path)?;
+    if !key_path.is_symlink() {
+        return fs::rename(next_path, key_path);
+    }
+    let target_path = key_path.canonicalize()?;
+    if next_path.is_symlink() {
+        fs::rename(next_path, key_path)?;
+        // A power loss must not restore the link to a deleted file.
+        sync_parent(key_path)?;
+        if let Err(error) = fs::remove_file(&target_path).and_then(|()| sync_parent(&target_path)) {
+            tracing::warn!(%error, path = ?target_path, "cannot delete the retired validator key");
+        }
+        return Ok(());
+    }
+    if is_volatile(&target_path)? && !is_volatile(next_path)? {
+        return Err(io::Error::other(format!("a reboot would lose a key in {target_path:?}")));
+    }
+    // The target is normally on another file system, which a rename cannot reach.
+    let mut file = NamedTempFile::new_in(target_path.with_file_name("."))?;
+    io::copy(&mut File::open(next_path)?, &mut file)?;
+    file.as_file().sync_all()?;
+    file.persist(&target_path)?;
+    sync_parent(&target_path)?;
+    if let Err(error) = fs::remove_file(next_path) {
+        tracing::warn!(%error, path = ?next_path, "cannot delete a copy of the validator key");
+    }
+    Ok(())
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(all(test, feature = "fault-injection"))]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use kiravale_ledger::{FileFault, FileOperation};
+
+    use super::*;
+
+    #[test]
+    fn old_key_stays_until_the_next_key_is_durable() {
+        // A failed write-back leaves clean pages, so only a read of the device reveals it.
+        for operation in [FileOperation::Sync, FileOperation::Read] {
+            for linked_names in [&[][..], &["next"], &["old", "next"]] {
+                let directory = tempfile::tempdir().unwrap();
+                let [key_path, next_path] = ["old", "next"].map(|name| {
+                    let path = directory.path().join(name);
+                    if linked_names.contains(&name) {
+                        symlink(path.with_extension("target"), &path).unwrap();
+                    }
+                    fs::write(&path, name).unwrap();
+                    path
+                });
+                let path = next_path.canonicalize().unwrap();
+                let fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
+                let result = replace_key_file(&key_path, &next_path);
+                assert!(result.is_err(), "{operation:?} failed, with links {linked_names:?}");
+                assert_eq!(fs::read(&key_path).unwrap(), b"old");
+                drop(fault);
+                replace_key_file(&key_path, &next_path).unwrap();
+                assert_eq!(fs::read(&key_path).unwrap(), b"next");
+            }
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Opens a validator's vote log, and converts one of version 1 or of its previous key.
+
+use std::io;
+use std::path::Path;
+
+use bytes::Bytes;
+use kiravale_consensus::{
+    LogError, Record, StateRecord, create_replay_filter, decode_log, verify_logged_message,
+};
+use kiravale_ledger::{
+    Disk, FileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog, has_first_format,
+};
+use kiravale_types::{Committee, Cut, Digest, SecretKey};
+
+use crate::DataDirectory;
+use crate::storage::data_directory::{OwnKeys, find_own_descriptor};
+
+/// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
+/// It is outside the log's directory, so replacing that does not remove it.
+pub(crate) const UPGRADE_FILE: &str = "vote-log-version";
+
+/// Creates the empty log that states that `key` has never voted (D4).
+pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    VoteLog::create(Disk::default(), &path, &StorageKey::new(key, ledger_id))?;
+    record_upgrade(&Disk::default(), data_path)
+}
+
+/// Replaces a lost log with an empty one. The caller must know that `key` has never voted.
+pub(crate) fn replace_lost_log(disk: &Disk, data_path: &Path, key: &StorageKey) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, recovery) =
+        VoteLog::open_with_filter(disk.clone(), &path, key, || |_: &Bytes| false)?;
+    if let Recovery::Lost(reason) = recovery {
+        log.rotate::<[Bytes; 0]>([])?;
+        tracing::info!(reason, "created a vote log for a key that has never voted");
+    }
+    Ok(())
+}
+
+/// Opens the log of the data directory `data_path`, and returns it with
+/// [`RecoveredState::records`]. A log of a later set than `committee` is an error that holds a
+/// [`LogError`].
+///
+/// [`RecoveredState::records`]: kiravale_consensus::RecoveredState::records
+pub(crate) fn recover_log(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+    keys: &OwnKeys,
+    committed_cut: &Cut,
+) -> io::Result<(VoteLog, Option<Vec<Record>>)> {
+    upgrade_log(disk, data_path, committee, keys)?;
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let create_filter = || create_replay_filter(committee, committed_cut);
+    let (mut log, recovery) =
+        VoteLog::open_with_filter(disk.clone(), &path, &keys.storage, create_filter)?;
+    let records = match recovery {
+        Recovery::Records(payloads) => decode_records(payloads, committee)?,
+        Recovery::Lost(reason) => Err(reason),
+    };
+    if let Err(reason) = &records {
+        tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
+        log.mark_lost();
+    }
+    Ok((log, records.ok()))
+}
+
+/// Converts a log of version 1, and records that the data directory needs no further conversion.
+/// For a log of a later set than `committee` it does neither, and fails like [`recover_log`].
+pub(crate) fn upgrade_log(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+    keys: &OwnKeys,
+) -> io::Result<()> {
+    // A key that no set has had has never voted, so none of its logs is out of date.
+    let has_joined = find_own_descriptor(committee, &keys.secret).is_some();
+    if has_joined && is_log_upgraded(data_path)? {
+        return Ok(());
+    }
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    if let Ok(UnauthenticatedLog { records: payloads, version: 1 }) =
+        UnauthenticatedLog::read(disk.clone(), &path)?
+    {
+        let records = decode_records(payloads.clone(), committee)?;
+        match records.and_then(|records| verify_signatures(records, committee, &keys.secret)) {
+            Ok(_) => {
+                let (mut log, _) = VoteLog::open(disk.clone(), &path, &keys.storage)?;
+                log.rewrite_records(&keys.storage, payloads)?;
+                tracing::warn!("converted a version-1 vote log, as expected once after an upgrade");
+            }
+            Err(reason) => tracing::error!(reason, "cannot convert a version-1 vote log"),
+        }
+    }
+    if !is_log_upgraded(data_path)? {
+        record_upgrade(disk, data_path)?;
+    }
+    Ok(())
+}
+
+/// Allows another conversion if version 0.1.0 was the last to open the ledger, as after a rollback
+/// with its `restore`. It must precede the opening of the ledger.
+pub(crate) fn reset_upgrade_after_rollback(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    if has_first_format(&data_path.join(DataDirectory::LEDGER_DIRECTORY))? {
+        disk.remove_file(&data_path.join(UPGRADE_FILE))?;
+        disk.sync_directory(data_path)?;
+    }
+    Ok(())
+}
+
+/// Returns whether the log shows that the validator has run with a vote, in `committee` or later.
+pub(crate) fn has_earlier_start(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+) -> io::Result<bool> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let Ok(log) = UnauthenticatedLog::read(disk.clone(), &path)? else { return Ok(false) };
+    Ok(match decode_log(log.records, committee) {
+        Ok(records) => {
+            records.iter().any(|it| matches!(it, Record::State(StateRecord::Started(_))))
+        }
+        Err(error) => matches!(error, LogError::LaterSet(_)),
+    })
+}
+
+pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
+    data_path.join(UPGRADE_FILE).try_exists()
+}
+
+/// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
+/// authenticate as it is, so it can be repeated after a crash. `key` has voted only in sets before
+/// `committee`, whose batches every start discards, so those are left out.
+pub(crate) fn replace_log_key(
+    data_path: &Path,
+    committee: &Committee,
+    key: &StorageKey,
+    next_key: &StorageKey,
+) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let empty_cut = Cut::new(committee.get_size());
+    let create_filter = || create_replay_filter(committee, &empty_cut);
+    match VoteLog::open_with_filter(Disk::default(), &path, key, create_filter)? {
+        (mut log, Recovery::Records(payloads)) => log.rewrite_records(next_key, payloads),
+        (_, Recovery::Lost(_)) => Ok(()),
+    }
+}
+
+pub(crate) fn record_upgrade(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    disk.replace_file(&data_path.join(UPGRADE_FILE), b"2\n")
+}
+
+/// The inner error says why the log is lost.
+fn decode_records(
+    payloads: Vec<Bytes>,
+    committee: &Committee,
+) -> io::Result<Result<Vec<Record>, String>> {
+    match decode_log(payloads, committee) {
+        Err(error @ LogError::LaterSet(_)) => Err(io::Error::other(error)),
+        result => Ok(result.map_err(|error| error.to_string())),
+    }
+}
+
+/// The core takes a log's messages for verified, and its votes for this validator's own.
+fn verify_signatures(
+    records: Vec<Record>,
+    committee: &Committee,
+    key: &SecretKey,
+) -> Result<Vec<Record>, String> {
+    let own_index = committee.find_validator(&key.get_public_key());
+    let invalid_index = records.iter().position(|record| {
+        let Record::State(StateRecord::Message(message)) = record else { return false };
+        message.get_vote().is_some_and(|vote| Some(vote.signer) != own_index)
+            || !verify_logged_message(message, committee)
+    });
+    match invalid_index {
+        Some(index) => Err(format!("record {index} of the version-1 log has a wrong signature")),
+        None => Ok(records),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::encoding::{decode, encode};
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::key_file::write_key_file;
+    use kiravale_types::{Batch, BatchHeader, Height, Request, ValidatorIndex};
+
+    use super::*;
+    use crate::{NodeConfig, init_data_directory};
+
+    const LOG_BYTES: usize = 32 << 20;
+    const PAYLOAD_BYTES: usize = 128 << 10;
+
+    fn sign_batch(
+        sequence: u64,
+        requests: &[Request],
+        committee: &Committee,
+        keys: &OwnKeys,
+    ) -> Batch {
+        let header = BatchHeader {
+            owner: ValidatorIndex(0),
+            incarnation: Default::default(),
+            sequence,
+            parent: Digest::ZERO,
+            clearance_head: Digest::ZERO,
+        };
+        Batch::sign(header, requests, committee.get_ledger_id(), &keys.secret)
+    }
+
+    /// Returns a data directory whose log has `LOG_BYTES` of batches, and then `Started(7)`.
+    fn create_long_log(consortium: &TestConsortium, keys: &OwnKeys) -> tempfile::TempDir {
+        let (committee, directory) = (&consortium.committee, tempfile::tempdir().unwrap());
+        let content = TestConsortium::build_content(0, &vec![0; PAYLOAD_BYTES]);
+        let requests = [consortium.sign_request(0, &content)];
+        let records = (0..(LOG_BYTES / PAYLOAD_BYTES) as u64)
+            .map(|sequence| Record::Batch(sign_batch(sequence, &requests, committee, keys)))
+            .chain([Record::State(StateRecord::Started(7))]);
+        let path = directory.path().join(DataDirectory::VOTE_LOG_DIRECTORY);
+        let mut log = VoteLog::create(Disk::default(), &path, &keys.storage).unwrap();
+        log.rotate(records.map(|record| record.encode())).unwrap();
+        directory
+    }
+
+    #[test]
+    fn key_rotation_loads_no_batch_of_a_sealed_set() {
+        let consortium = TestConsortium::new(4, 1);
+        let committee = consortium.change_validator_set(Height(1), &[0, 1, 2, 3]).0.committee;
+        let [keys, next_keys] = [SecretKey::generate(), consortium.validator_keys[0].clone()]
+            .map(|secret| OwnKeys::new(secret, &committee));
+        let directory = create_long_log(&consortium, &keys);
+        replace_log_key(directory.path(), &committee, &keys.storage, &next_keys.storage).unwrap();
+        let (log, records) =
+            recover_log(&Disk::default(), directory.path(), &committee, &next_keys, &Cut::new(4))
+                .unwrap();
+        assert_eq!(records.unwrap(), [Record::State(StateRecord::Started(7))]);
+        // The new file holds every record that the rotation has loaded.
+        let file_bytes = log.get_file_bytes() as usize;
+        assert!(file_bytes < PAYLOAD_BYTES, "the rotation loaded {file_bytes} bytes");
+    }
+
+    #[test]
+    #[should_panic(expected = "bytes of batches in memory")]
+    fn start_without_a_ledger_does_not_load_the_whole_log() {
+        let consortium = TestConsortium::new(4, 1);
+        let committee = &consortium.committee;
+        let keys = OwnKeys::new(consortium.validator_keys[0].clone(), committee);
+        let directory = create_long_log(&consortium, &keys);
+        let (_, records) =
+            recover_log(&Disk::default(), directory.path(), committee, &keys, &Cut::new(4))
+                .unwrap();
+        let loaded_bytes: usize = records.unwrap().iter().map(|it| it.encode()[1].len()).sum();
+        assert!(
+            loaded_bytes < LOG_BYTES,
+            "the start holds {loaded_bytes} bytes of batches in memory"
+        );
+    }
+
+    #[test]
+    fn start_keeps_no_committed_batch_in_memory() {
+        let TestConsortium { committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let keys = OwnKeys::new(validator_keys[0].clone(), &committee);
+        let batches = [0, 1, 2].map(|sequence| sign_batch(sequence, &[], &committee, &keys));
+        let cut: Cut =
+            decode(&encode(&vec![Some(*batches[1].get_id()), None, None, None])).unwrap();
+        let mut records = Vec::from(batches.map(Record::Batch));
+        records.push(Record::State(StateRecord::Started(7)));
+        let directory = tempfile::tempdir().unwrap();
+        create_log(directory.path(), &keys.secret, committee.get_ledger_id()).unwrap();
+        let open_log =
+            || recover_log(&Disk::default(), directory.path(), &committee, &keys, &cut).unwrap();
+        open_log().0.rotate(records.iter().map(Record::encode)).unwrap();
+        assert_eq!(open_log().1.unwrap(), records[2..]);
+    }
+
+    #[test]
+    fn log_survives_a_key_rotation_also_after_a_crash_before_the_key_is_replaced() {
+        let TestConsortium { genesis, committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let [key, next_key] = &[SecretKey::generate(), validator_keys[0].clone()]
+            .map(|secret| OwnKeys::new(secret, &committee));
+        let record = Record::State(StateRecord::Started(7));
+        let cut = Cut::new(4);
+        for is_interrupted in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path();
+            let open_log =
+                |key| recover_log(&Disk::default(), path, &committee, key, &cut).unwrap();
+            init_data_directory(path, &genesis, &key.secret, &NodeConfig::default()).unwrap();
+            open_log(key).0.rotate([record.encode()]).unwrap();
+            assert_eq!(open_log(next_key).1, None);
+
+            write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &next_key.secret).unwrap();
+            if is_interrupted {
+                replace_log_key(path, &committee, &key.storage, &next_key.storage).unwrap();
+            }
+            DataDirectory::open(path).unwrap().load_keys(&committee).unwrap();
+            assert_eq!(open_log(next_key).1, Some(vec![record.clone()]));
+            assert_eq!(open_log(key).1, None);
+        }
+    }
+}

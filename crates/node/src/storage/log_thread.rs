@@ -1,0 +1,130 @@
+//! The vote log's thread: group commit and rotation (D1).
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Instant;
+
+use bytes::Bytes;
+use kiravale_consensus::{Event, SyncTicket};
+use kiravale_ledger::{LogChecker, VoteLog};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::ledger_thread::{LedgerCommand, LedgerQueue, Pruning};
+use crate::common::core_handle::CoreHandle;
+use crate::common::queue::WorkQueue;
+
+/// A file is rotated once it has grown by at least this much. It bounds the time of recovery.
+const ROTATION_BYTES: u64 = 64 << 20;
+/// Appended records wake the thread only at this total, or with a sync.
+const WAKE_BYTES: usize = 1 << 20;
+/// The core stops taking input while more than this waits for the disk.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+
+/// The log actions, with each record encoded.
+pub enum LogCommand {
+    Append([Bytes; 2]),
+    Sync(SyncTicket),
+    Rotate(Vec<[Bytes; 2]>),
+    CreateChecker(oneshot::Sender<LogChecker>),
+}
+
+/// The state that the core's thread shares with the log's.
+#[derive(Default)]
+pub struct LogQueue {
+    pub(crate) commands: Arc<WorkQueue<LogCommand>>,
+    backlog_bytes: AtomicUsize,
+    is_rotation_due: AtomicBool,
+    renewal_waiters: Mutex<Vec<oneshot::Sender<()>>>,
+}
+
+/// Performs the commands of `queue` until it is closed. After an error it reports no further sync.
+pub fn run_log_thread(
+    mut log: VoteLog,
+    queue: Arc<LogQueue>,
+    core: CoreHandle,
+    ledger_queue: Arc<LedgerQueue>,
+) -> io::Result<()> {
+    // `None` from the request of a rotation until the core performs it.
+    let mut rotation_bytes = Some(ROTATION_BYTES);
+    while let Some(commands) = queue.commands.take_all(None) {
+        let command_bytes = commands.iter().map(LogCommand::count_bytes).sum();
+        let mut last_ticket = None;
+        for command in commands {
+            match command {
+                LogCommand::Append(parts) => log.append(parts)?,
+                LogCommand::Sync(ticket) => last_ticket = Some(ticket),
+                LogCommand::CreateChecker(reply) => _ = reply.send(log.create_checker()?),
+                LogCommand::Rotate(records) => {
+                    let waiters = std::mem::take(&mut *queue.renewal_waiters.lock());
+                    let pruning = Pruning { pruner: log.rotate(records)?, waiters };
+                    ledger_queue.push(LedgerCommand::PruneLog(pruning));
+                    // A rotation rewrites everything uncommitted. With a large backlog it must be
+                    // rare, or the rewriting keeps the backlog large.
+                    let snapshot_bytes = log.get_file_bytes();
+                    rotation_bytes = Some(snapshot_bytes + ROTATION_BYTES.max(4 * snapshot_bytes));
+                }
+            }
+        }
+        if let Some(ticket) = last_ticket {
+            let started_at = Instant::now();
+            log.sync()?;
+            core.metrics.record_vote_log_sync(started_at.elapsed());
+            core.push_event(Event::Synced(ticket));
+        }
+        queue.backlog_bytes.fetch_sub(command_bytes, Ordering::Relaxed);
+        if rotation_bytes.take_if(|limit| log.get_file_bytes() >= *limit).is_some() {
+            queue.is_rotation_due.store(true, Ordering::Relaxed);
+        }
+    }
+    log.sync()
+}
+
+impl LogQueue {
+    pub fn push_commands(&self, commands: Vec<LogCommand>) {
+        let command_bytes: usize = commands.iter().map(LogCommand::count_bytes).sum();
+        let earlier_bytes = self.backlog_bytes.fetch_add(command_bytes, Ordering::Relaxed);
+        let is_urgent = earlier_bytes + command_bytes >= WAKE_BYTES
+            || commands.iter().any(|command| !matches!(command, LogCommand::Append(_)));
+        self.commands.extend(commands, is_urgent);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog_bytes.load(Ordering::Relaxed) > MAX_BACKLOG_BYTES
+    }
+
+    /// Returns a checker of the records that have been appended (S1).
+    pub async fn create_checker(&self) -> io::Result<LogChecker> {
+        let (sender, receiver) = oneshot::channel();
+        self.push_commands(vec![LogCommand::CreateChecker(sender)]);
+        receiver.await.map_err(io::Error::other)
+    }
+
+    /// Returns once the log consists of files that were written from memory after the call (S1).
+    pub async fn renew_files(&self) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.renewal_waiters.lock().push(sender);
+        self.is_rotation_due.store(true, Ordering::Relaxed);
+        receiver.await.map_err(io::Error::other)
+    }
+
+    /// Returns `true` once for each file that has become large, and for each renewal.
+    pub fn take_rotation_request(&self) -> bool {
+        self.is_rotation_due.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.commands.close();
+    }
+}
+
+impl LogCommand {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Append(parts) => parts.iter().map(Bytes::len).sum(),
+            Self::Sync(_) | Self::CreateChecker(_) => 0,
+            Self::Rotate(records) => records.iter().flatten().map(Bytes::len).sum(),
+        }
+    }
+}

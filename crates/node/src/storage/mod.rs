@@ -1,0 +1,11 @@
+//! The data directory, and the threads that write the ledger and the vote log.
+
+pub mod data_directory;
+pub mod directory_lock;
+pub mod identity_files;
+pub mod key_replacement;
+pub mod ledger_thread;
+pub mod log_recovery;
+pub mod log_thread;
+pub mod state_replacement;
+pub mod volumes;

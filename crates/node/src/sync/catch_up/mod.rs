@@ -1,0 +1,173 @@
+//! Catch-up (D5): the transfer of certified blocks over [`Channel::Bulk`].
+//!
+//! The stream of blocks has the same bytes on every validator (D2). So a client asks one peer for
+//! the header of the range at a byte offset, and any peers for the entries of that range, in chunks
+//! with read receipts (T1). Each range ends at a certificate and verifies without its predecessors.
+//! Where the certificates are lost, block headers link it to the next one.
+
+mod ancestry;
+mod chunk;
+mod client;
+mod download;
+mod followers;
+mod hedging;
+mod height_polling;
+mod progress;
+mod repair;
+mod requests;
+mod server;
+mod sources;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use kiravale_ledger::{LedgerReader, RangeHeader};
+use kiravale_network::{Channel, Transport};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::{
+    CertifiedHead, Committee, DecodeError, Digest, Header, Height, Position, SecretKey,
+    ValidatorIndex,
+};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use self::chunk::EncodedChunk;
+use self::client::Client;
+pub use self::height_polling::poll_heights;
+pub use self::repair::RepairClient;
+use self::requests::Requester;
+pub use self::server::Responder;
+use self::server::Server;
+use crate::common::core_handle::CoreHandle;
+#[cfg(feature = "fault-injection")]
+use crate::common::faults::FaultSettings;
+use crate::storage::ledger_thread::LedgerQueue;
+
+/// The largest nominal length of a range. A server extends it to block and certificate boundaries. Headers
+/// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
+const RANGE_BYTES: u64 = 32 << 20;
+/// The largest nominal length of a chunk: the unit of transfer and of retries.
+const CHUNK_BYTES: u64 = 512 << 10;
+/// A client knows only the mean length of a range's entries, so a chunk may be longer.
+const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
+/// The most block headers in one response.
+const MAX_ANCESTOR_COUNT: u64 = 512;
+
+/// The last [`kiravale_consensus::Action::CatchUp`].
+#[derive(Debug, Default, Clone)]
+pub struct CatchUpGoal {
+    pub target_height: Height,
+    /// Nearest first.
+    pub sources: Vec<ValidatorIndex>,
+}
+
+/// What the client and the server work with.
+pub struct CatchUpContext {
+    pub committee: Arc<Committee>,
+    pub key: SecretKey,
+    pub core: CoreHandle,
+    pub transport: Transport,
+    /// A follower has no peer connections, and sends its requests through the API.
+    pub follower_client: Option<kiravale_client::Client>,
+    pub reader: LedgerReader,
+    pub ledger_queue: Arc<LedgerQueue>,
+    pub goal: watch::Receiver<CatchUpGoal>,
+    #[cfg(feature = "fault-injection")]
+    pub faults: watch::Receiver<FaultSettings>,
+}
+
+/// Passes each frame of [`Channel::Bulk`] to the server or to the request that awaits it.
+pub struct BulkRouter {
+    server: Server,
+    requester: Arc<Requester>,
+}
+
+/// A frame. The transport's handshake carries the version of this format.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum BulkMessage {
+    Request(Request),
+    Response { request_id: u64, response: Response },
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Request {
+    request_id: u64,
+    /// The server discards a request that has been queued for this long.
+    timeout_ms: u32,
+    /// The hash of the highest certified header that the client knows. It dates a receipt.
+    recent_head: Digest,
+    query: Query,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum Query {
+    /// Asks for the result of [`LedgerReader::export_range`].
+    Header { start_offset: u64, byte_count: u64 },
+    /// Asks for entries, of at most [`MAX_CHUNK_BYTES`].
+    Chunk { start: Position, count: u64 },
+    /// Asks for the height of the server's ledger.
+    Height,
+    /// Asks for the headers of consecutive blocks, at most [`MAX_ANCESTOR_COUNT`].
+    Ancestors { start: Height, count: u64 },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Response {
+    Header {
+        header: Box<RangeHeader>,
+        /// The entries of a short range, so that a small gap takes one round trip.
+        chunk: Option<EncodedChunk>,
+        /// The server's own head.
+        head: Arc<CertifiedHead>,
+    },
+    Chunk(EncodedChunk),
+    /// The server's ledger ends before the range, or it cannot serve the range now.
+    Unavailable,
+    Height(Height),
+    Ancestors(Vec<Header>),
+}
+
+/// Spawns the client and the server on `runtime`.
+pub fn spawn_catch_up(runtime: &Handle, context: CatchUpContext) -> BulkRouter {
+    let _runtime_context = runtime.enter();
+    let server = Server::spawn(&context);
+    let requester = Arc::new(Requester::new(&context));
+    tokio::spawn(Client::new(context, requester.clone()).run());
+    BulkRouter { server, requester }
+}
+
+impl BulkRouter {
+    pub fn get_repair_client(&self) -> RepairClient {
+        RepairClient(self.requester.clone())
+    }
+
+    pub fn get_responder(&self) -> Arc<Responder> {
+        self.server.responder.clone()
+    }
+
+    /// Fails the requests to `peer`, whose frames may have been lost.
+    pub fn fail_requests(&self, peer: ValidatorIndex) {
+        self.requester.fail_requests(peer);
+    }
+
+    pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {
+        match decode(frame)? {
+            BulkMessage::Request(request) => self.server.queue_request(peer, request),
+            BulkMessage::Response { request_id, response } => {
+                self.requester.deliver_response(peer, request_id, response);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Response {
+    fn encode_frame(self, request_id: u64) -> Bytes {
+        encode(&BulkMessage::Response { request_id, response: self }).into()
+    }
+}
+
+const _: () = assert!((MAX_CHUNK_BYTES as usize) < Channel::Bulk.get_max_frame_bytes());

@@ -1,0 +1,303 @@
+//! Requests one range header or one chunk, and matches responses to requests.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use kiravale_client::Client;
+use kiravale_consensus::Event;
+use kiravale_ledger::{LedgerReader, VerifiedHeader};
+use kiravale_network::{Channel, Transport};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::evidence::Evidence;
+use kiravale_types::{CertifiedHead, Committee, Position, ValidatorIndex, ValidatorSet};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, oneshot};
+
+use super::ancestry::ProvenHashes;
+use super::chunk::{Chunk, RecentHead, get_recent_hash};
+use super::download::run_blocking;
+use super::followers::encode_follower_request;
+use super::hedging::{HedgePolicy, fetch_hedged};
+use super::sources::{MAX_TIMEOUT, SourceSelector};
+use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
+use crate::common::core_handle::CoreHandle;
+
+/// See [`SourceSelector::get_hedge_delay`].
+const CHUNK_HEDGE_FACTOR: u32 = 4;
+
+pub(super) struct Requester {
+    pub committee: Arc<Committee>,
+    pub proven_hashes: ProvenHashes,
+    transport: Transport,
+    follower_client: Option<Client>,
+    pub reader: LedgerReader,
+    core: CoreHandle,
+    /// The highest certificate that a source has sent.
+    highest_head: Mutex<RecentHead>,
+    /// The highest end of a download.
+    highest_position: AtomicU64,
+    selector: Mutex<SourceSelector>,
+    /// The requests in flight, by peer and request id.
+    receivers: Mutex<HashMap<(ValidatorIndex, u64), oneshot::Sender<Response>>>,
+    /// Admits chunk requests to the window in FIFO order.
+    admission: tokio::sync::Mutex<()>,
+    request_ended: Notify,
+}
+
+/// A range header whose offset and length are only its source's claim.
+pub(super) struct RangeOffer {
+    pub source: ValidatorIndex,
+    pub header: Arc<VerifiedHeader>,
+    /// The entries of a short range.
+    pub chunk: Option<Chunk>,
+    pub requested_bytes: u64,
+}
+
+/// A request in flight. Dropping it frees its slot in the window.
+pub(super) struct PendingRequest<'a> {
+    requester: &'a Requester,
+    pub source: ValidatorIndex,
+    request_id: u64,
+    pub started_at: Instant,
+    recent_head: RecentHead,
+}
+
+impl Requester {
+    pub fn new(context: &CatchUpContext) -> Self {
+        Self {
+            committee: context.committee.clone(),
+            proven_hashes: ProvenHashes::default(),
+            transport: context.transport.clone(),
+            follower_client: context.follower_client.clone(),
+            reader: context.reader.clone(),
+            core: context.core.clone(),
+            highest_head: Mutex::default(),
+            highest_position: AtomicU64::default(),
+            selector: Mutex::new(SourceSelector::new(context.committee.get_weak_quorum())),
+            receivers: Mutex::default(),
+            admission: tokio::sync::Mutex::default(),
+            request_ended: Notify::new(),
+        }
+    }
+
+    pub fn lock_selector(&self) -> MutexGuard<'_, SourceSelector> {
+        self.selector.lock()
+    }
+
+    pub fn list_connected_peers(&self) -> Vec<ValidatorIndex> {
+        match self.follower_client {
+            Some(_) => self.committee.iter_validators().collect(),
+            None => self.transport.get_connected_peers(Channel::Bulk).iter().collect(),
+        }
+    }
+
+    /// Returns the highest known certificate, this validator's own included.
+    pub fn get_highest_head(&self) -> Option<Arc<CertifiedHead>> {
+        let learned = self.highest_head.lock().clone();
+        learned.into_iter().chain(self.reader.get_head()).max_by_key(|head| head.header.height)
+    }
+
+    /// Asks `source` for the header of the range that starts with the block at `start_offset`.
+    pub async fn fetch_offer(
+        self: &Arc<Self>,
+        source: ValidatorIndex,
+        start_offset: u64,
+        byte_count: u64,
+    ) -> Option<RangeOffer> {
+        let offer = self.request_offer(self.start_request(source), start_offset, byte_count).await;
+        if offer.is_none() {
+            self.lock_selector().record_failure(source);
+        }
+        offer
+    }
+
+    /// Like [`Requester::fetch_offer`], for a request that has been started.
+    pub async fn request_offer(
+        self: &Arc<Self>,
+        request: PendingRequest<'_>,
+        start_offset: u64,
+        byte_count: u64,
+    ) -> Option<RangeOffer> {
+        let response = request.send_query(Query::Header { start_offset, byte_count }).await?;
+        let (source, recent_head) = (request.source, request.recent_head.clone());
+        let (latency, requester) = (request.started_at.elapsed(), self.clone());
+        drop(request);
+        let verify =
+            move || requester.verify_offer(source, start_offset, byte_count, recent_head, response);
+        let offer = run_blocking(verify).await.ok()??;
+        self.lock_selector().record_response(source, latency);
+        Some(offer)
+    }
+
+    /// Downloads a prefix of `positions` from the best current source, unless they all fail. A chunk
+    /// below half of `nominal_bytes` is no sample of the link.
+    pub async fn fetch_chunk(
+        &self,
+        get_sources: impl Fn() -> Vec<ValidatorIndex>,
+        positions: Range<Position>,
+        nominal_bytes: u64,
+    ) -> Option<Chunk> {
+        let mut admission = Some(self.admission.lock().await);
+        while self.lock_selector().is_window_full() {
+            self.request_ended.notified().await;
+        }
+        let get_policy = |is_stalled| {
+            let sources = get_sources();
+            // All of `sources` may be faulty, so they are judged against the other peers too.
+            let mut peers = self.list_connected_peers();
+            peers.retain(|peer| !sources.contains(peer));
+            peers.extend(&sources);
+            let delay = self.lock_selector().get_hedge_delay(&peers, CHUNK_HEDGE_FACTOR);
+            HedgePolicy { sources: if is_stalled { peers } else { sources }, delay, fan_out: 1 }
+        };
+        // Repetitions do not wait for the window, which sources that hang could fill.
+        let fetch = |request| {
+            admission.take();
+            PendingRequest::request_chunk(request, positions.clone(), nominal_bytes)
+        };
+        fetch_hedged(self, &mut ValidatorSet::default(), get_policy, fetch).await
+    }
+
+    /// Records the start of a download up to `end`, and returns whether no earlier one went as far.
+    pub fn record_download(&self, end: Position) -> bool {
+        self.highest_position.fetch_max(end.0, Ordering::Relaxed) < end.0
+    }
+
+    pub fn report_progress(&self) {
+        self.core.push_event(Event::DownloadAdvanced);
+    }
+
+    /// Drops `source`, whose chunk at `start` is not certified history, and submits any evidence.
+    pub fn report_faulty_source(
+        &self,
+        source: ValidatorIndex,
+        start: Position,
+        evidence: Option<Box<Evidence>>,
+    ) {
+        let has_evidence = evidence.is_some();
+        tracing::warn!(%source, %start, has_evidence, "dropped a catch-up source for a wrong chunk");
+        self.lock_selector().exclude_source(source);
+        if let Some(evidence) = evidence {
+            self.core.submit_evidence(*evidence);
+        }
+    }
+
+    /// Passes `response` to its request, and drops it if there is none.
+    pub fn deliver_response(&self, peer: ValidatorIndex, request_id: u64, response: Response) {
+        if let Some(sender) = self.receivers.lock().remove(&(peer, request_id)) {
+            let _ = sender.send(response);
+        }
+    }
+
+    pub fn fail_requests(&self, peer: ValidatorIndex) {
+        self.receivers.lock().retain(|&(source, _), _| source != peer);
+    }
+
+    fn verify_offer(
+        &self,
+        source: ValidatorIndex,
+        offset: u64,
+        requested_bytes: u64,
+        recent_head: RecentHead,
+        response: Response,
+    ) -> Option<RangeOffer> {
+        let Response::Header { header, chunk, head } = response else { return None };
+        if offset.checked_sub(header.start_offset)? >= header.byte_count {
+            return None;
+        }
+        let header = Arc::new(header.verify(&self.committee).ok()?);
+        let is_higher = |other: &RecentHead| {
+            other.as_ref().is_none_or(|it| it.header.height < head.header.height)
+        };
+        if is_higher(&self.get_highest_head())
+            && (head == *header.get_head() || head.verify(&self.committee).is_ok())
+            && let mut highest = self.highest_head.lock()
+            && is_higher(&highest)
+        {
+            *highest = Some(head.clone());
+        }
+        let Range { start, end } = header.get_positions();
+        let chunk = chunk.and_then(|chunk| chunk.decode(source, start..end, recent_head));
+        Some(RangeOffer { source, header, chunk, requested_bytes })
+    }
+
+    pub fn start_request(&self, source: ValidatorIndex) -> PendingRequest<'_> {
+        let (started_at, recent_head) = (Instant::now(), self.get_highest_head());
+        self.lock_selector().start_request(source, started_at);
+        // A random id cannot match a late response to a request from before a restart.
+        let request_id = rand::random();
+        PendingRequest { requester: self, source, request_id, started_at, recent_head }
+    }
+
+    /// A follower uses no response once a later set is proven. Blocks of that set could verify under
+    /// this one, whose hash omits the addresses, and `source` could name another validator.
+    async fn call_api(
+        &self,
+        client: &Client,
+        source: ValidatorIndex,
+        request: Request,
+    ) -> Option<Response> {
+        let frame = encode_follower_request(request);
+        let answer = client.select_validator(source).send_catch_up_request(frame).await;
+        if client.get_consortium().get_set_number() != self.committee.get_number() {
+            // The instance is about to be replaced.
+            return std::future::pending().await;
+        }
+        decode(&answer.ok()?.ok()?).ok()
+    }
+}
+
+impl RangeOffer {
+    /// Returns whether the source may have further blocks.
+    pub fn is_full(&self) -> bool {
+        self.header.is_full(self.requested_bytes)
+    }
+}
+
+impl PendingRequest<'_> {
+    async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
+        let Range { start, end } = positions;
+        let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
+        let Response::Chunk(chunk) = response else { return None };
+        let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
+        // A source that cuts its chunks short would multiply the round trips.
+        let chunk = chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)?;
+        let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
+        if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
+            selector.record_chunk(self.source, latency);
+        } else {
+            selector.record_response(self.source, latency);
+        }
+        Some(chunk)
+    }
+
+    /// Returns `None` if the connection fails, or after [`MAX_TIMEOUT`].
+    pub async fn send_query(&self, query: Query) -> Option<Response> {
+        let Self { requester, source, request_id, .. } = *self;
+        let (timeout_ms, recent_head) =
+            (MAX_TIMEOUT.as_millis() as u32, get_recent_hash(&self.recent_head));
+        let request = Request { request_id, timeout_ms, recent_head, query };
+        let exchange = async {
+            if let Some(client) = &requester.follower_client {
+                return requester.call_api(client, source, request).await;
+            }
+            let (sender, response) = oneshot::channel();
+            requester.receivers.lock().insert((source, request_id), sender);
+            let frame = encode(&BulkMessage::Request(request));
+            requester.transport.send_bulk(source, frame.into()).await.ok()?;
+            response.await.ok()
+        };
+        tokio::time::timeout(MAX_TIMEOUT, exchange).await.ok()?
+    }
+}
+
+impl Drop for PendingRequest<'_> {
+    fn drop(&mut self) {
+        self.requester.receivers.lock().remove(&(self.source, self.request_id));
+        self.requester.lock_selector().end_request(self.source, self.started_at);
+        self.requester.request_ended.notify_one();
+    }
+}

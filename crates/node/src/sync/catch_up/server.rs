@@ -1,0 +1,157 @@
+//! Serves range headers and chunks to peers, whatever the core's phase (D3).
+//!
+//! Only a few reads run at once, and peers take turns. Reads have
+//! normal priority: on a saturated machine a lower one would starve the recovering validators.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use kiravale_ledger::LedgerReader;
+use kiravale_network::{Channel, Transport};
+use kiravale_types::{Digest, Height, Position, SecretKey, ValidatorIndex};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::chunk::{ChunkContent, EncodedChunk};
+use super::followers::Followers;
+use super::sources::MAX_WINDOW;
+use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
+
+/// A peer's further requests get [`Response::Unavailable`].
+const MAX_QUEUED_REQUEST_COUNT: usize = 2 * MAX_WINDOW;
+const MAX_CONCURRENT_READ_COUNT: usize = 2;
+
+pub(super) struct Server {
+    pub responder: Arc<Responder>,
+    transport: Transport,
+    /// By validator index, each request with its time of arrival.
+    request_queues: Vec<mpsc::Sender<(Request, Instant)>>,
+}
+
+/// Answers requests from the stored ledger.
+pub struct Responder {
+    transport: Transport,
+    reader: LedgerReader,
+    ledger_id: Digest,
+    key: SecretKey,
+    read_permits: Semaphore,
+    pub(super) followers: Followers,
+    #[cfg(feature = "fault-injection")]
+    faults: tokio::sync::watch::Receiver<crate::common::faults::FaultSettings>,
+}
+
+impl Server {
+    pub fn spawn(context: &CatchUpContext) -> Self {
+        let responder = Arc::new(Responder {
+            transport: context.transport.clone(),
+            reader: context.reader.clone(),
+            ledger_id: *context.committee.get_ledger_id(),
+            key: context.key.clone(),
+            read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
+            followers: Followers::new(context),
+            #[cfg(feature = "fault-injection")]
+            faults: context.faults.clone(),
+        });
+        let request_queues = context.committee.iter_validators().map(|peer| {
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+            tokio::spawn(responder.clone().serve_peer(peer, receiver));
+            sender
+        });
+        Self {
+            transport: context.transport.clone(),
+            request_queues: request_queues.collect(),
+            responder,
+        }
+    }
+
+    pub fn queue_request(&self, peer: ValidatorIndex, request: Request) {
+        if self.request_queues[peer.as_usize()].try_send((request, Instant::now())).is_err() {
+            let frame = Response::Unavailable.encode_frame(request.request_id);
+            self.transport.send(peer, Channel::Bulk, frame);
+        }
+    }
+}
+
+impl Responder {
+    async fn serve_peer(
+        self: Arc<Self>,
+        peer: ValidatorIndex,
+        mut requests: mpsc::Receiver<(Request, Instant)>,
+    ) {
+        let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));
+        let serve_request = async |(request, received_at): (Request, Instant)| {
+            let encode_frame = move |response: Response| response.encode_frame(request.request_id);
+            if let Some(frame) = self.answer_request(request, received_at, true, encode_frame).await
+            {
+                let _ = self.transport.send_bulk(peer, frame).await;
+            }
+        };
+        requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, serve_request).await;
+    }
+
+    /// Returns `None` if the request has timed out.
+    pub(super) async fn answer_request<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: Request,
+        received_at: Instant,
+        accepts_tail: bool,
+        encode_frame: impl FnOnce(Response) -> T + Send + 'static,
+    ) -> Option<T> {
+        let _permit = self.read_permits.acquire().await.ok()?;
+        if received_at.elapsed() >= Duration::from_millis(request.timeout_ms.into()) {
+            return None;
+        }
+        let responder = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            encode_frame(responder.read_response(request, accepts_tail).unwrap_or_else(|error| {
+                tracing::debug!(?request.query, %error, "cannot serve a request");
+                Response::Unavailable
+            }))
+        });
+        task.await.ok()
+    }
+
+    fn read_response(
+        &self,
+        Request { recent_head, query, .. }: Request,
+        accepts_tail: bool,
+    ) -> io::Result<Response> {
+        match query {
+            Query::Header { start_offset, byte_count } => {
+                let header =
+                    self.reader.export_range_for(start_offset, byte_count, accepts_tail)?;
+                let (header, head) =
+                    header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
+                let (Range { start, end }, header) = (header.get_positions(), header.into_header());
+                let chunk = (header.byte_count <= byte_count.min(CHUNK_BYTES) && start < end)
+                    .then(|| self.read_chunk(start, end.0 - start.0, recent_head));
+                Ok(Response::Header { header: Box::new(header), chunk: chunk.transpose()?, head })
+            }
+            Query::Height => Ok(Response::Height(self.reader.get_stream_end().1)),
+            Query::Ancestors { start, count } => {
+                let end = Height(start.0.saturating_add(count.min(MAX_ANCESTOR_COUNT)));
+                self.reader.read_headers(start..end).map(Response::Ancestors)
+            }
+            Query::Chunk { start, count } => {
+                self.read_chunk(start, count, recent_head).map(Response::Chunk)
+            }
+        }
+    }
+
+    fn read_chunk(
+        &self,
+        start: Position,
+        count: u64,
+        recent_head: Digest,
+    ) -> io::Result<EncodedChunk> {
+        let content = ChunkContent::read(&self.reader, start, count, recent_head)?;
+        #[cfg(feature = "fault-injection")]
+        let content = match self.faults.borrow().draw_catch_up_corruption() {
+            true => content.falsify_entry(),
+            false => content,
+        };
+        Ok(content.sign(&self.ledger_id, &self.key))
+    }
+}

@@ -1,0 +1,350 @@
+//! The threads that re-read the stored ledger and repair it: on request (S1), and always (T3).
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use kiravale_consensus::Event;
+use kiravale_ledger::{
+    CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, LogCheck, ScanError,
+    TradeIndex, VerifiedHeader, VerifiedRange,
+};
+use kiravale_types::Position;
+use kiravale_types::status::Phase;
+use parking_lot::Mutex;
+
+use crate::DataDirectory;
+use crate::common::core_handle::CoreHandle;
+use crate::common::queue::WorkQueue;
+use crate::storage::identity_files::IdentityFiles;
+use crate::storage::log_thread::LogQueue;
+use crate::sync::catch_up::RepairClient;
+
+/// The time between two looks for failed reads and changed files.
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The rate at which changed files are read, and the whole ledger while it is under suspicion.
+const URGENT_BYTES_PER_S: f64 = 256e6;
+/// The rate of a requested check (S1) during an overload. It is otherwise unlimited.
+const OVERLOADED_BYTES_PER_S: f64 = 12e6;
+/// The time between two passes, so that a small ledger is not read in a loop.
+const PASS_INTERVAL: Duration = Duration::from_secs(30);
+const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// What the two threads share.
+pub struct IntegrityContext {
+    pub reader: LedgerReader,
+    pub trade_index: Arc<TradeIndex>,
+    /// Locked while they are rewritten.
+    pub identity_files: Mutex<IdentityFiles>,
+    /// `None` without a vote.
+    pub log_queue: Option<Arc<LogQueue>>,
+    pub validator_count: usize,
+    pub core: CoreHandle,
+    pub repair_client: RepairClient,
+    pub runtime: tokio::runtime::Handle,
+    pub scrub_bytes_per_s: f64,
+    /// The `reread_number` of each requested check. Closing it stops both threads.
+    pub checks: Arc<WorkQueue<u64>>,
+    pub state: IntegrityState,
+}
+
+/// The part of an [`IntegrityContext`] that starts empty.
+#[derive(Default)]
+pub struct IntegrityState {
+    /// Nothing is ever queued. Closing it ends each sleep.
+    stop_signal: WorkQueue<()>,
+    /// The number of [`DamageReport`]s.
+    open_report_count: Mutex<usize>,
+    is_check_running: AtomicBool,
+}
+
+/// A whole re-read that passed, with the checks that have extended it.
+#[derive(Clone, Copy)]
+struct Reread {
+    number: u64,
+    report: CheckReport,
+    /// A later check reads everything again, so that a Match rests on as recent a read as is cheap.
+    expires_at: Instant,
+}
+
+/// Damage that the core knows of. Dropping the last one tells it that none is left.
+struct DamageReport<'a>(&'a IntegrityContext);
+
+/// Repairs from peers, and holds a checker to a rate.
+struct Repairer<'a> {
+    context: &'a IntegrityContext,
+    bytes_per_s: f64,
+    report: Option<DamageReport<'a>>,
+}
+
+/// Paces a pass over the whole ledger, and watches for changes while it waits.
+struct Scrubber<'a> {
+    repairer: Repairer<'a>,
+    watcher: LedgerChecker<Repairer<'a>>,
+    watch_at: Instant,
+    /// Whether a full check was due at the start of the pass.
+    is_urgent: bool,
+    /// Damage that opening the ledger found. Catch-up repairs it before the validator votes.
+    startup_report: Option<DamageReport<'a>>,
+}
+
+impl IntegrityContext {
+    pub fn stop_threads(&self) {
+        self.checks.close();
+        self.state.stop_signal.close();
+    }
+
+    /// Answers each `CheckLedger`. One check answers all the requests that precede its start.
+    pub fn run_check_thread(&self) -> io::Result<()> {
+        crate::driver::lower_thread_priority();
+        let mut last_reread = None;
+        while let Some(numbers) = self.checks.take_all(None) {
+            let Some(&number) = numbers.last() else { continue };
+            self.state.is_check_running.store(true, Ordering::Relaxed);
+            let result = self.extend_reread(number, last_reread.take());
+            self.state.is_check_running.store(false, Ordering::Relaxed);
+            match result {
+                Ok(Some(reread)) => {
+                    let CheckReport { height, head, .. } = last_reread.insert(reread).report;
+                    self.core.push_event(Event::LedgerChecked { height, head });
+                }
+                Ok(None) => self.core.push_event(Event::LedgerCheckFailed),
+                Err(error) => return self.convert_failure(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Re-reads the whole ledger on the calling thread. It returns `None` after a repair or a failure.
+    pub fn check_whole_ledger(&self) -> Option<CheckReport> {
+        self.check_all_files(URGENT_BYTES_PER_S).ok()?
+    }
+
+    /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
+    pub fn run_scrub_thread(&self, lost_positions: Option<Range<Position>>) -> io::Result<()> {
+        crate::driver::lower_thread_priority();
+        let mut checker = self.reader.create_checker(Scrubber {
+            repairer: Repairer { context: self, bytes_per_s: f64::INFINITY, report: None },
+            watcher: self.create_checker(URGENT_BYTES_PER_S),
+            watch_at: Instant::now(),
+            is_urgent: false,
+            startup_report: lost_positions.map(|positions| self.open_report(&positions)),
+        });
+        let error = loop {
+            let result = checker.get_handler().wait_for_pass().map_err(ScanError::Io);
+            let result = result.and_then(|()| Ok(self.check_other_files(checker.get_handler())?));
+            let result = result.and_then(|_| checker.scrub_ledger());
+            checker.get_handler().repairer.report = None;
+            match result {
+                Err(ScanError::Io(error)) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => break error,
+                Ok(()) => {}
+            }
+        };
+        self.convert_failure(error)
+    }
+
+    /// Extends `last` to the head or, unless it has `number` and is recent, reads everything.
+    fn extend_reread(
+        &self,
+        number: u64,
+        last: Option<Reread>,
+    ) -> Result<Option<Reread>, ScanError> {
+        let started_at = Instant::now();
+        if let Some(last) =
+            last.filter(|last| last.number == number && started_at < last.expires_at)
+        {
+            let report = self.create_checker(f64::INFINITY).check_ledger(Some(&last.report))?;
+            return Ok(report.map(|report| Reread { report, ..last }));
+        }
+        let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
+        self.check_vote_log()?;
+        let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
+        if last.is_none_or(|last| last.number != number) {
+            tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
+        }
+        // A seal needs a recent Match of all validators at once, so their repeated re-reads may
+        // together take only half of the time.
+        let expires_at = Instant::now() + 2 * self.validator_count as u32 * duration;
+        Ok(Some(Reread { number, report, expires_at }))
+    }
+
+    fn check_all_files(&self, bytes_per_s: f64) -> Result<Option<CheckReport>, ScanError> {
+        let mut checker = self.create_checker(bytes_per_s);
+        match self.check_other_files(checker.get_handler())? {
+            true => checker.check_ledger(None),
+            false => Ok(None),
+        }
+    }
+
+    /// Returns once the device holds the vote log, which is rewritten from memory if need be.
+    fn check_vote_log(&self) -> io::Result<()> {
+        let Some(queue) = &self.log_queue else { return Ok(()) };
+        match self.wait_for(queue.create_checker())??.check_files()? {
+            LogCheck::Intact => return Ok(()),
+            LogCheck::Inconclusive => {}
+            LogCheck::Damaged(reason) => {
+                tracing::error!(reason, "the vote log is damaged; rewriting it");
+                self.reader
+                    .get_damage_log()
+                    .record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
+            }
+        }
+        self.wait_for(queue.renew_files())?
+    }
+
+    /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.
+    fn check_other_files(&self, handler: &mut impl CheckHandler) -> io::Result<bool> {
+        let mut names = self.identity_files.lock().restore_files()?;
+        if !self.trade_index.check_files(|byte_count| handler.handle_progress(byte_count))? {
+            names.push(DataDirectory::TRADE_INDEX_DIRECTORY);
+        }
+        names.iter().for_each(|name| self.reader.get_damage_log().record_file(name.as_ref()));
+        Ok(names.is_empty())
+    }
+
+    fn create_checker(&self, bytes_per_s: f64) -> LedgerChecker<Repairer<'_>> {
+        self.reader.create_checker(Repairer { context: self, bytes_per_s, report: None })
+    }
+
+    fn open_report(&self, positions: &Range<Position>) -> DamageReport<'_> {
+        let mut count = self.state.open_report_count.lock();
+        *count += 1;
+        self.core.report_damage(positions.start.0..positions.end.0);
+        DamageReport(self)
+    }
+
+    /// A failure restarts the validator, which rebuilds a damaged request index.
+    fn convert_failure(&self, error: ScanError) -> io::Result<()> {
+        if self.checks.is_closed() { Ok(()) } else { Err(io::Error::other(error)) }
+    }
+
+    /// Runs `task` until it completes or the threads stop.
+    fn wait_for<T>(&self, task: impl Future<Output = T>) -> io::Result<T> {
+        let mut task = std::pin::pin!(task);
+        loop {
+            let poll = async { tokio::time::timeout(WATCH_INTERVAL, &mut task).await };
+            match self.runtime.block_on(poll) {
+                Ok(output) => return Ok(output),
+                Err(_) => self.sleep_until(Instant::now())?,
+            }
+        }
+    }
+
+    fn sleep_until(&self, time: Instant) -> io::Result<()> {
+        let signal = self.state.stop_signal.take_all(Some(time));
+        signal.map(drop).ok_or_else(|| io::Error::other("the validator is stopping"))
+    }
+}
+
+impl Drop for DamageReport<'_> {
+    fn drop(&mut self) {
+        let mut count = self.0.state.open_report_count.lock();
+        *count -= 1;
+        if *count == 0 && !self.0.checks.is_closed() {
+            tracing::info!("the damaged ranges are repaired; the whole ledger is re-read next");
+            self.0.core.report_repaired();
+        }
+    }
+}
+
+impl CheckHandler for Repairer<'_> {
+    fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
+        let is_overloaded = self.context.core.get_status().is_overloaded;
+        let is_throttled = is_overloaded && self.bytes_per_s.is_infinite();
+        let bytes_per_s = if is_throttled { OVERLOADED_BYTES_PER_S } else { self.bytes_per_s };
+        let duration = compute_pause(byte_count, bytes_per_s);
+        self.context.sleep_until(Instant::now() + duration)
+    }
+
+    fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
+        let client = &self.context.repair_client;
+        self.fetch_with_retries(damage, || client.fetch_range(damage.offsets.clone()))
+    }
+
+    fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
+        let client = &self.context.repair_client;
+        self.fetch_with_retries(damage, || client.fetch_header(damage.offsets.clone()))
+    }
+}
+
+impl Repairer<'_> {
+    /// Reports `damage`, and repeats `fetch` until it succeeds.
+    fn fetch_with_retries<T>(
+        &mut self,
+        damage: &Damage,
+        fetch: impl AsyncFn() -> Option<T>,
+    ) -> Result<T, ScanError> {
+        let (context, Damage { offsets, positions, corruption, .. }) = (self.context, damage);
+        if damage.is_placeholder {
+            tracing::info!(
+                ?offsets,
+                "asking for certificates that the source of their blocks lacked"
+            );
+        } else {
+            tracing::error!(?offsets, %corruption, "the stored ledger is damaged; fetching the range");
+            self.report.get_or_insert_with(|| context.open_report(positions));
+        }
+        loop {
+            match context.wait_for(fetch())? {
+                Some(range) => return Ok(range),
+                None => context.sleep_until(Instant::now() + REPAIR_RETRY_INTERVAL)?,
+            }
+        }
+    }
+}
+
+impl Scrubber<'_> {
+    /// Waits for the pass interval, or until a full check is due that no other thread performs.
+    fn wait_for_pass(&mut self) -> io::Result<()> {
+        let context = self.repairer.context;
+        let deadline = Instant::now() + PASS_INTERVAL;
+        loop {
+            self.watch_until(Instant::now() + WATCH_INTERVAL)?;
+            self.is_urgent = context.reader.is_full_check_due();
+            let is_due = self.is_urgent || Instant::now() >= deadline;
+            if is_due && !context.state.is_check_running.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+        }
+    }
+
+    fn watch_until(&mut self, deadline: Instant) -> io::Result<()> {
+        let context = self.repairer.context;
+        while self.watch_at <= deadline {
+            context.sleep_until(self.watch_at)?;
+            self.watcher.check_changes().map_err(io::Error::other)?;
+            self.watcher.get_handler().report = None;
+            self.startup_report.take_if(|_| context.core.get_status().phase == Phase::Voting);
+            self.watch_at = Instant::now() + WATCH_INTERVAL;
+        }
+        context.sleep_until(deadline)
+    }
+}
+
+impl CheckHandler for Scrubber<'_> {
+    /// A pass is interrupted after a repair, and when a full check becomes due or is done.
+    fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
+        let context = self.repairer.context;
+        if context.reader.is_full_check_due() != self.is_urgent || self.repairer.report.is_some() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        let bytes_per_s =
+            if self.is_urgent { URGENT_BYTES_PER_S } else { context.scrub_bytes_per_s };
+        self.watch_until(Instant::now() + compute_pause(byte_count, bytes_per_s))
+    }
+
+    fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
+        self.repairer.fetch_range(damage)
+    }
+
+    fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
+        self.repairer.fetch_header(damage)
+    }
+}
+
+fn compute_pause(byte_count: u64, bytes_per_s: f64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / bytes_per_s)
+}

@@ -1,0 +1,139 @@
+//! The files that an instance opens at its start.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kiravale_client::Consortium;
+use kiravale_consensus::{LogError, Record};
+use kiravale_ledger::{
+    Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
+    store_committee, try_load_committee,
+};
+use kiravale_types::{Committee, Cut};
+use tokio::runtime::Runtime;
+use tokio::time::timeout;
+
+use super::Environment;
+use crate::DataDirectory;
+use crate::membership::create_client;
+use crate::peers::discovery::SetDiscovery;
+use crate::storage::data_directory::OwnKeys;
+use crate::storage::log_recovery::{
+    has_earlier_start, recover_log, reset_upgrade_after_rollback, upgrade_log,
+};
+
+/// After this time without a later set, the start fails with [`MissingSetChange`].
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
+/// validator-set history is damaged, the peers supply the changes.
+pub(super) fn open_ledger(
+    environment: &Environment,
+    runtime: &Runtime,
+) -> Result<(Ledger, OwnKeys)> {
+    let Environment { directory, disk, monitor, .. } = environment;
+    let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
+    reset_upgrade_after_rollback(disk, &directory.path)?;
+    let mut committee = try_load_committee(&path, directory.load_log_committee())
+        .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
+    let open = |mut committee: Arc<Committee>| loop {
+        let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
+        let options = LedgerOptions {
+            key: keys.storage.clone(),
+            disk: disk.clone(),
+            damage_log: monitor.damage_reporter.log.clone(),
+            ..LedgerOptions::default()
+        };
+        #[cfg(feature = "fault-injection")]
+        let options = match environment.faults.borrow().checkpoint_interval_bytes {
+            Some(checkpoint_interval_bytes) => {
+                LedgerOptions { checkpoint_interval_bytes, ..options }
+            }
+            None => options,
+        };
+        let ledger = Ledger::open(&path, committee, options)?;
+        committee = ledger.get_committee().clone();
+        if ledger.is_new() && has_earlier_start(disk, &directory.path, &committee)? {
+            monitor.damage_reporter.log.record_file(&path);
+        }
+        // Opening may find the seal of a later set, which rotates the key.
+        if directory.find_rotated_key(&committee, &keys.secret).is_none() {
+            return io::Result::Ok((ledger, keys));
+        }
+    };
+    let result = loop {
+        let error = match open(committee.clone()) {
+            Err(error) if has_cause::<MissingSetChange>(&error) => error,
+            result => break result,
+        };
+        let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
+        let key = directory.load_keys(&committee)?.secret;
+        let client = create_client(consortium, &key)?;
+        let discovery = SetDiscovery::new(directory, committee, &key, client);
+        let _ = runtime.block_on(timeout(DISCOVERY_TIMEOUT, discovery.wait_for_change(|_| true)));
+        committee = discovery.get_newest_set();
+        if committee.get_number() == discovery.committee.get_number() {
+            break Err(error);
+        }
+        store_committee(disk, &path, committee.clone())?;
+    };
+    result.with_context(|| format!("cannot open the ledger in {}", path.display()))
+}
+
+pub(super) fn open_trade_index(
+    directory: &DataDirectory,
+    key: &StorageKey,
+) -> Result<Arc<TradeIndex>> {
+    let path = directory.path.join(DataDirectory::TRADE_INDEX_DIRECTORY);
+    TradeIndex::open(&path, key.clone(), TradeIndex::DEFAULT_RECENT_COUNT)
+        .map(Arc::new)
+        .with_context(|| format!("cannot open the trade index in {}", path.display()))
+}
+
+/// Returns the log with its records, or `None` if it belongs to a later set than `committee`. That
+/// log stays as it is while the ledger catches up.
+pub(super) fn open_vote_log(
+    disk: &Disk,
+    directory: &DataDirectory,
+    committee: &Arc<Committee>,
+    keys: &OwnKeys,
+    committed_cut: &Cut,
+) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
+    let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let disk = &(disk.pin_directories(&[&path]))
+        .with_context(|| format!("cannot open {}", path.display()))?;
+    // A copy of the directory must prove the set of its votes to a validator with an old ledger (D6).
+    if committee.get_number() > 0 {
+        store_committee(disk, &path, committee.clone()).with_context(|| {
+            format!("cannot store the validator-set changes in {}", path.display())
+        })?;
+    }
+    match recover_log(disk, &directory.path, committee, keys, committed_cut) {
+        Err(error) if has_cause::<LogError>(&error) => Ok(None),
+        result => result
+            .map(Some)
+            .with_context(|| format!("cannot open the vote log in {}", path.display())),
+    }
+}
+
+/// Converts the vote log of a follower, unless it belongs to a later set than `committee`.
+pub(super) fn upgrade_unused_log(
+    disk: &Disk,
+    directory: &DataDirectory,
+    committee: &Committee,
+    keys: &OwnKeys,
+) -> Result<()> {
+    match upgrade_log(disk, &directory.path, committee, keys) {
+        Err(error) if has_cause::<LogError>(&error) => Ok(()),
+        result => {
+            result.with_context(|| format!("cannot convert the vote log in {:?}", directory.path))
+        }
+    }
+}
+
+fn has_cause<E: std::error::Error + 'static>(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<E>())
+}

@@ -1,0 +1,203 @@
+//! A validator that restarts itself from its disk after a disk failure, and at each change of the
+//! validator set.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use kiravale_consensus::Status;
+use kiravale_ledger::{Disk, PlannedReopening, store_committee};
+use kiravale_types::Committee;
+use rustix::io::Errno;
+
+use crate::DataDirectory;
+use crate::common::clock::WallClock;
+#[cfg(feature = "fault-injection")]
+use crate::common::faults::FaultSettings;
+use crate::membership::damage_reporter::DamageReporter;
+use crate::monitoring::{Monitor, MonitoringServer};
+use crate::wiring::instance::{Environment, Instance};
+use crate::wiring::process::get_open_file_limit;
+
+/// The time between a disk failure and each attempt to recover from it.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A running validator, on threads of its own. Dropping it syncs its files, stops it and unlocks
+/// its data directory.
+pub struct Node {
+    commands: mpsc::Sender<Command>,
+    supervisor: Option<JoinHandle<()>>,
+    monitor: Monitor,
+    _monitoring_server: MonitoringServer,
+    #[cfg(feature = "fault-injection")]
+    disk: Disk,
+    #[cfg(feature = "fault-injection")]
+    clock: Arc<WallClock>,
+    #[cfg(feature = "fault-injection")]
+    faults: tokio::sync::watch::Sender<FaultSettings>,
+}
+
+enum Command {
+    Stop,
+    Recover,
+    /// Start a new instance that knows this validator set.
+    Replace(Arc<Committee>),
+}
+
+impl Node {
+    /// Starts the validator of `data_directory`. It returns once the validator listens.
+    pub fn start(data_directory: &Path) -> Result<Self> {
+        let (commands, command_receiver) = mpsc::channel();
+        let disk = Disk::default();
+        let directory = DataDirectory::open(data_directory)?;
+        let monitor = Monitor::new(
+            data_directory.to_owned(),
+            DamageReporter::open(disk.clone(), data_directory)?,
+        );
+        let (storage_key, offset) =
+            (directory.read_storage_key()?, directory.config.get_ledger_time_offset());
+        let clock = Arc::new(WallClock::load(data_directory, &storage_key, offset));
+        let mut node = Self {
+            _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
+            monitor: monitor.clone(),
+            commands: commands.clone(),
+            supervisor: None,
+            #[cfg(feature = "fault-injection")]
+            disk: disk.clone(),
+            #[cfg(feature = "fault-injection")]
+            clock: clock.clone(),
+            #[cfg(feature = "fault-injection")]
+            faults: Default::default(),
+        };
+        let environment = Environment {
+            directory,
+            monitor,
+            disk,
+            clock,
+            request_replacement: {
+                let commands = commands.clone();
+                Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
+            },
+            report_failure: Arc::new(move |error| {
+                if let Some(reason) = error.chain().find_map(PlannedReopening::find_cause) {
+                    tracing::info!(%reason, "restarting to index stored blocks");
+                } else {
+                    let description = describe_failure(&error);
+                    tracing::error!(error = format!("{error:#}"), "stopped voting {description}");
+                }
+                let _ = commands.send(Command::Recover);
+            }),
+            #[cfg(feature = "fault-injection")]
+            faults: node.faults.subscribe(),
+        };
+        #[cfg(feature = "fault-injection")]
+        node.set_faults(FaultSettings::read_file(data_directory)?);
+
+        let (result_sender, result_receiver) = mpsc::channel();
+        let start_and_supervise = move || match start_instance(&environment) {
+            Ok(instance) => {
+                let _ = result_sender.send(Ok(()));
+                supervise_instances(instance, &environment, &command_receiver);
+            }
+            Err(error) => drop(result_sender.send(Err(error))),
+        };
+        let builder = thread::Builder::new().name("supervisor".to_owned());
+        node.supervisor = Some(builder.spawn(start_and_supervise)?);
+        result_receiver.recv().context("the validator panicked during its start")??;
+        Ok(node)
+    }
+
+    /// Returns the core's last status, or `None` while the node recovers from a disk failure.
+    pub fn get_status(&self) -> Option<Arc<Status>> {
+        self.monitor.get_api().map(|api| api.get_context().core.get_status())
+    }
+
+    /// Stops gracefully: unlike a drop, it first answers the requests that it has admitted.
+    pub fn stop_gracefully(self) {
+        if let Some(api) = self.monitor.get_api() {
+            api.drain_requests();
+        }
+    }
+
+    /// Replaces the injected faults.
+    #[cfg(feature = "fault-injection")]
+    pub fn set_faults(&self, settings: FaultSettings) {
+        self.disk.set_faults(settings.disk);
+        self.clock.inject_offset(settings.clock_offset_ms);
+        self.faults.send_replace(settings);
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.commands.send(Command::Stop);
+        let _ = self.supervisor.take().map(JoinHandle::join);
+    }
+}
+
+fn describe_failure(error: &anyhow::Error) -> String {
+    let code = error.root_cause().downcast_ref().and_then(Errno::from_io_error);
+    if matches!(code, Some(Errno::MFILE | Errno::NFILE)) {
+        let limit = get_open_file_limit();
+        format!(
+            "because no file descriptor is left; raise LimitNOFILE or `ulimit -n` above {limit}"
+        )
+    } else {
+        "after a disk failure".to_owned()
+    }
+}
+
+fn start_instance(environment: &Environment) -> Result<Instance> {
+    environment.directory.lock_subdirectories()?;
+    let instance = Instance::start(environment)?;
+    // It has created the missing ones.
+    environment.directory.lock_subdirectories()?;
+    Ok(instance)
+}
+
+/// Replaces each failed or retired instance with a new one, until [`Command::Stop`]. Nothing in memory
+/// survives a failure, because the state of the files after it is unknown (D1).
+fn supervise_instances(
+    mut instance: Instance,
+    environment: &Environment,
+    commands: &mpsc::Receiver<Command>,
+) {
+    while let Ok(command @ (Command::Recover | Command::Replace(_))) = commands.recv() {
+        drop(instance);
+        let mut delay = RECOVERY_INTERVAL;
+        if let Command::Replace(committee) = command {
+            let path = environment.directory.path.join(DataDirectory::LEDGER_DIRECTORY);
+            match store_committee(&environment.disk, &path, committee) {
+                Ok(()) => delay = Duration::ZERO,
+                Err(error) => tracing::error!(%error, "cannot store the validator-set changes"),
+            }
+        }
+        instance = loop {
+            if is_stopped_within(commands, std::mem::replace(&mut delay, RECOVERY_INTERVAL)) {
+                return;
+            }
+            match start_instance(environment) {
+                Ok(instance) => break instance,
+                Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
+            }
+            environment.monitor.failed_recovery_count.fetch_add(1, Ordering::Relaxed);
+        };
+        environment.monitor.failed_recovery_count.store(0, Ordering::Relaxed);
+    }
+}
+
+/// Waits for [`Command::Stop`], and discards the further commands of the instance that has ended.
+fn is_stopped_within(commands: &mpsc::Receiver<Command>, timeout: Duration) -> bool {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match commands.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(Command::Recover | Command::Replace(_)) => {}
+            Ok(Command::Stop) | Err(RecvTimeoutError::Disconnected) => return true,
+            Err(RecvTimeoutError::Timeout) => return false,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Runs a validator as the whole process: signals, limits, standard input and panics.
+
+use std::backtrace::Backtrace;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, panic, process, thread};
+
+use anyhow::{Context, Result};
+use rustix::process::{DumpableBehavior, Resource, Rlimit};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
+use signal_hook::iterator::Signals;
+use tracing::Level;
+
+use crate::Node;
+use crate::common::logging::{close_log, start_log};
+
+/// A stop that takes longer has a hung thread. Ending without it is as safe as a crash.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the last writes to standard error may take.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The options of [`run_node`].
+#[derive(Debug, Default, Clone, Copy)]
+pub struct RunOptions {
+    /// Stop when standard input reaches its end, so that a validator never outlives the process
+    /// that started it.
+    pub exit_on_stdin_close: bool,
+    /// Log one JSON object per line instead of text.
+    pub logs_json: bool,
+}
+
+/// The error of [`run_node`] if the JSON log holds the cause. Printing it would add a line of text.
+#[derive(Debug, thiserror::Error)]
+#[error("the validator failed; its log has the cause")]
+pub struct LoggedFailure;
+
+/// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
+/// tokio runtime, logs to standard error, and makes a panic in any thread end the process. The
+/// process ends at most 2 s after this function returns, even if the caller blocks on its output.
+pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
+    let signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGUSR1])?;
+    abort_on_panic(options.logs_json);
+    raise_open_file_limit();
+    start_log(options.logs_json);
+    if options.exit_on_stdin_close {
+        let signals = signals.handle();
+        spawn_thread("stdin", move || {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            signals.close();
+        })?;
+    }
+    let result = run_until_stop_signal(data_directory, signals).map_err(|error| {
+        if options.logs_json && tracing::event_enabled!(Level::ERROR) {
+            tracing::error!(error = format!("{error:#}"), "validator failed");
+            return LoggedFailure.into();
+        }
+        error
+    });
+    let exit_code = result.is_err().into();
+    schedule_exit(move || process::exit(exit_code));
+    close_log();
+    result
+}
+
+/// The start and the stop run on other threads, because a disk or a name server can block them.
+fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<()> {
+    let (path, signal_handle) = (data_directory.to_owned(), signals.handle());
+    let (sender, started_node) = mpsc::channel();
+    spawn_thread("start", move || {
+        let result = Node::start(&path);
+        let has_failed = result.is_err();
+        let _ = sender.send(result);
+        if has_failed {
+            signal_handle.close();
+        }
+    })?;
+    #[cfg_attr(not(feature = "fault-injection"), expect(unused_mut))]
+    let mut node: Option<Node> = None;
+    for signal in signals.forever() {
+        match signal {
+            SIGTERM | SIGINT => break,
+            #[cfg(feature = "fault-injection")]
+            SIGUSR1 => {
+                let started = node.take().map_or_else(|| started_node.recv()?, Ok)?;
+                node.insert(started).set_faults(crate::FaultSettings::read_file(data_directory)?);
+            }
+            _ => tracing::info!(signal, "ignored a signal; only a restart reads config.toml again"),
+        }
+    }
+    tracing::info!("validator is stopping");
+    // A validator that still starts has admitted nothing, and its recovery can be repeated.
+    if let Some(node) = node.or(started_node.try_recv().ok().transpose()?) {
+        spawn_thread("stop", || node.stop_gracefully())?
+            .recv_timeout(STOP_TIMEOUT)
+            .ok()
+            .with_context(|| format!("a thread did not stop within {STOP_TIMEOUT:?}"))?;
+    }
+    tracing::info!("validator stopped");
+    Ok(())
+}
+
+/// Raises this process's soft limit of open files to the hard limit. Children inherit it.
+pub fn raise_open_file_limit() {
+    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
+    // Some systems refuse an unlimited soft limit. The old limit then applies.
+    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+pub(crate) fn get_open_file_limit() -> usize {
+    rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
+}
+
+/// Keeps the keys in this process out of core dumps. `RLIMIT_CORE` does not: the kernel ignores it
+/// when it pipes dumps to a program.
+pub fn disable_core_dumps() -> io::Result<()> {
+    Ok(rustix::process::set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+}
+
+/// A validator that has lost one thread would look alive without doing its work.
+fn abort_on_panic(logs_json: bool) {
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        schedule_exit(|| process::abort());
+        if logs_json && tracing::event_enabled!(Level::ERROR) {
+            let (thread, backtrace) = (thread::current(), Backtrace::capture());
+            tracing::error!(error = %info, thread = thread.name(), %backtrace, "a thread panicked");
+        } else {
+            print_panic(info);
+        }
+        close_log();
+        process::abort();
+    }));
+}
+
+/// Calls `exit` after [`EXIT_TIMEOUT`].
+fn schedule_exit(exit: impl FnOnce() + Send + 'static) {
+    let _ = spawn_thread("exit", || {
+        thread::sleep(EXIT_TIMEOUT);
+        exit();
+    });
+}
+
+/// Returns a receiver that gets a message when `run` has returned.
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<mpsc::Receiver<()>> {
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new().name(name.to_owned()).spawn(move || {
+        run();
+        sender.send(())
+    })?;
+    Ok(receiver)
+}
