@@ -514,21 +514,28 @@ fn download_of_a_start_begins_at_once_and_drops_a_silent_source() {
     assert_eq!(actions.filter_map(find_source).last(), Some(false));
 }
 
-/// D5: fetches would duplicate the download. With two peers the quorum needs this validator.
+/// D5: fetches would duplicate the download. With two peers the quorum needs this validator, and with
+/// three it does not.
 #[test]
 fn start_fetches_no_batch_of_its_gap_even_if_the_quorum_needs_it() {
-    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
-    let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
-    let mut events =
-        [build_head_event(&core, block.header), Event::Message(OWNER, Message::Block(block))]
-            .into_iter();
-    let is_batch_fetch = |action: &Action| {
-        matches!(action, Action::Send(_, Message::Fetch(items))
+    for peer_count in [2, 3] {
+        let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+        let block = build_block(core.genesis.header, &sign_chain(&core.consortium, 1, 1)[0]);
+        let mut events =
+            [build_head_event(&core, block.header), Event::Message(OWNER, Message::Block(block))]
+                .into_iter();
+        let is_batch_fetch = |action: &Action| {
+            matches!(action, Action::Send(_, Message::Fetch(items))
             if items.iter().any(|item| matches!(item, FetchItem::Chain(..))))
-    };
-    for step in 0..50 {
-        let actions = core.run_step(build_heartbeats_at(1).take(2).chain(events.next()));
-        assert!(!actions.iter().any(is_batch_fetch), "step {step} fetches a batch");
+        };
+        for step in 0..50 {
+            let actions =
+                core.run_step(build_heartbeats_at(1).take(peer_count).chain(events.next()));
+            assert!(
+                !actions.iter().any(is_batch_fetch),
+                "step {step} with {peer_count} peers fetches a batch"
+            );
+        }
     }
 }
 
