@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorSet};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::readiness::{NotReady, Readiness, require_condition};
 
 /// How far the timestamp of a proposed block may be from a voter's clock.

@@ -6,9 +6,9 @@ use kiravale_kernel::{AbortedEpoch, Voter};
 use kiravale_types::{Epoch, Mode, ValidatorIndex, ValidatorSet, View};
 
 use crate::chain::Chain;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
+use crate::dissemination::lane::Lanes;
 use crate::evidence::EvidencePool;
-use crate::lane::Lanes;
 use crate::switch_policy::SwitchPolicy;
 use crate::tally::Tally;
 use crate::{FetchItem, Message};

@@ -9,7 +9,7 @@ use kiravale_types::{
     Timestamp, ValidatorIndex,
 };
 
-use crate::{Backlogs, Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
+use crate::{Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -161,3 +161,12 @@ pub enum Recipient {
 /// Matches [`Event::BlockBuilt`] to [`Action::Build`]. The core counts up from 0.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BuildId(pub u64);
+
+/// How long the oldest work has waited for each resource.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct Backlogs {
+    /// Input that waits for a thread.
+    pub processor: Duration,
+    /// Batches that wait for the link.
+    pub uplink: Duration,
+}

@@ -3,7 +3,7 @@
 use kiravale_kernel::{Verified, VoteLog, VoteMessage, Voter};
 use kiravale_types::VoteCertificate;
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::{Message, Recipient, Record, StateRecord, SyncTicket};
 
 impl VoteLog for Environment {

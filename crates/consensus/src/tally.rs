@@ -12,7 +12,7 @@ use kiravale_types::{
     VoteCertificate,
 };
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 
 #[derive(Default)]
 pub(crate) struct Tally {

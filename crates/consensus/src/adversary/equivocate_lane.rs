@@ -7,7 +7,7 @@ use kiravale_types::{Batch, BatchHeader, BatchId, Digest};
 
 use super::rebuilder::push_bounded;
 use super::{Context, Strategy};
-use crate::flow::sign_route;
+use crate::dissemination::flow::sign_route;
 use crate::{Action, Recipient, RelayHeader, Route};
 
 const MAX_VARIANT_COUNT: usize = 256;

@@ -9,7 +9,7 @@ use kiravale_types::{
 };
 
 use crate::chain::Chain;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::instance::Context;
 use crate::policy::SKIP_TERM_COUNT;
 use crate::readiness::{NotReady, Readiness};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kiravale_kernel::Verified;
 use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::{BftProposal, FetchItem, Message, Recipient};
 
 #[derive(Default)]

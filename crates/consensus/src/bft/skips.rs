@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kiravale_kernel::{CertifiedViews, Skip, SkipCertificate};
 use kiravale_types::{Signed, ValidatorIndex, View};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::instance::Context;
 use crate::policy::SKIP_TERM_COUNT;
 use crate::{Message, Recipient};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{
     EXCHANGE_MARGIN, FAILING_VIEW_DELAY, MAX_EXCHANGE_GROWTH, MAX_PREMATURE_STEP_GROWTH,
     MAX_STEP_GROWTH, PREMATURE_TIMEOUT_MEMORY, STEP_MARGIN,

@@ -8,7 +8,7 @@ use super::Bft;
 use super::validation::ValidProposal;
 use super::views::get_batch_deadline;
 use crate::BftProposal;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::instance::Context;
 use crate::readiness::{NotReady, Readiness};
 

@@ -12,8 +12,8 @@ use kiravale_types::{
     ValidatorSet, View,
 };
 
-use crate::environment::Environment;
-use crate::lane::Lanes;
+use crate::dissemination::Environment;
+use crate::dissemination::lane::Lanes;
 use crate::policy::{FETCH_RETRY_DELAY, SUBSCRIBED_BLOCK_COUNT};
 use crate::readiness::{NotReady, Readiness};
 use crate::recent_cache::RecentCache;
@@ -125,7 +125,7 @@ impl BlockTree {
     }
 
     /// Iterates over the tips of the blocks that are in the vote log or are being built.
-    pub fn iter_built_tips(&self) -> impl Iterator<Item = BatchId> {
+    pub fn iter_built_tips(&self) -> impl Iterator<Item = BatchId> + Clone {
         let is_built = |node: &&Node| node.is_logged || matches!(node.stage, Stage::Building);
         let inputs = self.nodes.values().filter(is_built).map(|node| &node.block.inputs);
         inputs.chain(self.iter_own_build_inputs()).flat_map(|inputs| inputs.tips.iter().copied())
@@ -353,7 +353,7 @@ impl BlockTree {
             .extend(logged_nodes.map(|node| Record::State(StateRecord::Block(node.block.clone()))));
     }
 
-    fn iter_own_build_inputs(&self) -> impl Iterator<Item = &BlockInputs> {
+    fn iter_own_build_inputs(&self) -> impl Iterator<Item = &BlockInputs> + Clone {
         self.builds.values().filter_map(|target| match target {
             BuildTarget::OwnProposal(inputs) => Some(inputs),
             BuildTarget::ReceivedBlock { .. } => None,

@@ -6,7 +6,7 @@ use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 
 use super::block_tree::MAX_DEPTH;
 use crate::Action;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{
     CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LATE_SOURCE_AGE, LIVE_PATH_TIMEOUT,
     SUBSCRIBED_BLOCK_COUNT,

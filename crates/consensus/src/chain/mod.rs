@@ -17,8 +17,8 @@ use kiravale_types::{
 pub(crate) use self::block_tree::BlockTree;
 pub(crate) use self::catch_up::CatchUp;
 use self::pending::PendingCertificates;
-use crate::environment::Environment;
-use crate::lane::Lanes;
+use crate::dissemination::Environment;
+use crate::dissemination::lane::Lanes;
 use crate::{Action, FetchItem, Message, Record};
 
 /// A commit visits all uncommitted blocks and batches, so a replay commits this many at a time.

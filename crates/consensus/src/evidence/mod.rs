@@ -21,8 +21,8 @@ use kiravale_types::{
 };
 
 pub(crate) use self::vote_history::VoteHistory;
-use crate::environment::Environment;
-use crate::lane::{Lanes, OwnLane};
+use crate::dissemination::Environment;
+use crate::dissemination::lane::{Lanes, OwnLane};
 use crate::policy::{INVALID_EVIDENCE_PENALTY, MAX_PUBLISH_DELAY, PUBLISH_DELAY};
 use crate::{Config, Message, Recipient, Record, StateRecord, SyncTicket};
 

@@ -11,7 +11,7 @@ use kiravale_types::{
     Digest, Epoch, Height, Signature, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::{Message, Parameters};
 
 /// How many rounds below the current one are kept. A nullification skips up to 128 views (B9).

@@ -11,9 +11,9 @@ use kiravale_types::{
 };
 
 use crate::chain::Chain;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
+use crate::dissemination::peers::is_peer_slow;
 use crate::instance::Context;
-use crate::peers::is_peer_slow;
 use crate::policy::{
     BUILDS_PER_COMMIT, COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, MAX_COMPLAINT_DELAY,
     SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,

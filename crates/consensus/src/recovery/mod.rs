@@ -22,7 +22,7 @@ pub use self::reconstruction::{
 };
 pub(crate) use self::replay::ReplayProgress;
 pub(crate) use self::witness::Witness;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::instance::Context;
 use crate::policy::{QUERY_INTERVAL, REJOIN_INTERVAL};
 use crate::{LogIdentity, Message, Phase, Recipient, Record, StateRecord, SyncTicket};

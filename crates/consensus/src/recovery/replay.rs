@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kiravale_types::{CertifiedHead, ReadBarrier, ValidatorIndex};
 
+use crate::dissemination::lane::OwnLane;
 use crate::instance::Context;
-use crate::lane::OwnLane;
 use crate::policy::EMPTY_BATCH_INTERVAL;
 
 pub(crate) struct ReplayProgress {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiravale_types::{Committee, EntryKind, Request, Signed, ValidatorIndex, Vote, VoteKind};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{MIN_REJOIN_INTERVAL, WITNESS_SYNC_DELAY};
 use crate::{LogIdentity, Message, Record, StateRecord, SyncTicket};
 

@@ -6,7 +6,7 @@ use kiravale_types::status::{Blocker, BlockerReason};
 
 use super::seal::is_min_duration_over;
 use super::{SwitchPolicy, get_reread_causes, iter_unsuspended};
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::instance::Context;
 
 impl SwitchPolicy {

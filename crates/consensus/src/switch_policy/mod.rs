@@ -35,8 +35,8 @@ use self::sequencer_choice::choose_sequencer;
 pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
-use crate::environment::Environment;
-use crate::peers::is_own_candidacy_slow;
+use crate::dissemination::Environment;
+use crate::dissemination::peers::is_own_candidacy_slow;
 use crate::policy::CHECK_LEAD_TIME;
 use crate::{DamageReport, Message, Recipient};
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiravale_types::{ChainState, Committee, ValidatorIndex};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::MAX_OBSERVATION_WINDOW;
 
 /// One late sample outweighs this many timely ones, so that 5% of samples may be late.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiravale_types::{ChainState, Epoch, Height, Position, PositionRange, Timestamp};
 
 use super::suspicion::MAX_RANGE_COUNT;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{CHECK_INTERVAL, DAMAGE_REPORT_INTERVAL};
 use crate::{Action, DamageReport, Message, Recipient};
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
 
-use crate::peers::{is_round_trip_slow, select_lowest};
+use crate::dissemination::peers::{is_round_trip_slow, select_lowest};
 
 /// Chooses among the validators with the fewest convictions, then that are not slow, then with the
 /// fewest recent aborts. `matches` holds one statement per candidate,

@@ -4,7 +4,7 @@ use kiravale_types::ChainState;
 use kiravale_types::governance::SetChange;
 
 use super::get_seed_input;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 
 /// Returns the seal for a block on `parent`, if the governance entries up to it change the set.
 pub(crate) fn build_set_change(env: &Environment, parent: &ChainState) -> Option<SetChange> {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use super::Validator;
-use crate::flow::Slack;
+use crate::dissemination::flow::Slack;
+use crate::dissemination::lane::needs_statements;
 use crate::instance::Context;
-use crate::lane::needs_statements;
 use crate::policy::{
     BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
 };
@@ -35,24 +35,13 @@ impl Validator {
             env.peers.set_download_only(env.get_time());
         }
         // Peers learn of a burst at once, so that they stop choosing this validator as a relay.
-        let is_burst =
-            self.own_lane.declared_demand > BUSY_BYTES_PER_S.max(self.own_demand.saturating_mul(2));
+        let is_burst = self.uplink.own_lane.declared_demand
+            > BUSY_BYTES_PER_S.max(self.uplink.own_demand.saturating_mul(2));
         if !is_burst && !env.is_due(self.heartbeat_timers.heartbeat_at) {
             return;
         }
         env.timing.update_times(&env.config, &env.peers, &env.backlog, env.get_time());
-        let elapsed = env.backlog.update_mean();
-        let lane_backlog = self.own_lane.send_window.get_backlog();
-        // Work that a backlog has delayed is still uncommitted when that ends.
-        env.backlog.lane_backlog =
-            env.backlog.lane_backlog.saturating_sub(elapsed).max(lane_backlog);
-        let backlog = env.backlog.mean.max(lane_backlog);
-        self.own_demand = self.own_lane.measure_demand(env);
-        env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
-        self.own_lane.send_window.update_limit(env, elapsed);
-        self.own_lane.update_rate(env);
-        self.dissemination.update_rate(env);
-        self.forwarding.update_quotas(env);
+        self.uplink.update_rates(env);
         let is_busy = env.grants.get_total_rate() > BUSY_BYTES_PER_S;
         // A saturated disk slows the votes, and without their syncs its backlog would not be measured.
         if is_busy {
@@ -106,8 +95,8 @@ impl Validator {
         let suspended_us = env.get_suspended_duration().as_micros() as u64;
         heartbeat.echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
         env.peers.record_heartbeat(from, heartbeat, lag, env.get_time());
-        self.own_lane.send_window.handle_acknowledgement(env, from, &heartbeat.flow);
-        self.dissemination.handle_heartbeat(env, from, &heartbeat);
+        self.uplink.own_lane.send_window.handle_acknowledgement(env, from, &heartbeat.flow);
+        self.uplink.broadcast.handle_heartbeat(env, from, &heartbeat);
         self.assist_lagging_peer(from, &heartbeat);
     }
 
@@ -116,18 +105,18 @@ impl Validator {
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
-        let relay_delay =
-            env.get_congestion() + env.backlog.reported.uplink.max(self.forwarding.get_delay(env));
+        let relay_delay = env.get_congestion()
+            + env.backlog.reported.uplink.max(self.uplink.forwarding.get_delay(env));
         let processed_until =
             env.get_time().saturating_sub(env.backlog.get_backlog(env.get_time()));
         let (received_slot, unprocessed_count) =
             lanes.find_received_slot(chain.get_committed(), peer, processed_until);
         let flow = FlowReport {
-            demand_bytes_s: saturate_rate(self.own_demand),
+            demand_bytes_s: saturate_rate(self.uplink.own_demand),
             grant_bytes_s: saturate_rate(env.grants.own_grant),
-            relay_quota_bytes_s: saturate_rate(self.forwarding.get_quota(peer)),
+            relay_quota_bytes_s: saturate_rate(self.uplink.forwarding.get_quota(peer)),
             relay_delay_ms: relay_delay.as_millis().try_into().unwrap_or(u16::MAX),
-            refused_lanes: self.forwarding.list_refused_lanes(env),
+            refused_lanes: self.uplink.forwarding.list_refused_lanes(env),
             fetched_lanes: lanes.list_fetched_lanes(env),
             received_slot,
             unprocessed_count,

@@ -1,21 +1,17 @@
 //! Routes a peer's control messages and batches to the part of the core that handles them.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiravale_kernel::Verified;
-use kiravale_types::limits::MAX_BATCH_BYTES;
 use kiravale_types::{
     Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, VoteKind,
 };
 
 use super::Validator;
-use crate::fetcher::MAX_FETCH_ITEM_COUNT;
+use crate::dissemination::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::instance::Context;
-use crate::policy::{COPY_BURST, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
-use crate::{Action, FetchItem, Message, Recipient, RelayHeader, Route};
+use crate::{FetchItem, Message, RelayHeader};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
@@ -44,7 +40,8 @@ impl Validator {
             Message::Fetch(items) => {
                 if env.require_valid(from, items.len() <= MAX_FETCH_ITEM_COUNT) {
                     let block_count = MAX_ANSWER_BLOCK_COUNT.div_ceil(items.len().max(1));
-                    self.send_batches(from, &items);
+                    let is_leader = self.instance.get_summary().leader == Some(from);
+                    self.uplink.send_fetched_batches(env, lanes, (from, is_leader), &items);
                     items.iter().for_each(|item| self.answer_fetch(from, item, block_count));
                 }
             }
@@ -80,7 +77,7 @@ impl Validator {
             }
             Message::Rejoin(entry) => {
                 if self.witness.admit_rejoin(env, from, &entry) {
-                    self.own_lane.admit_requests(env, vec![entry]);
+                    self.uplink.own_lane.admit_requests(env, vec![entry]);
                 }
             }
             Message::Certificate(certificate) if certificate.is_committing(env.get_committee()) => {
@@ -102,7 +99,8 @@ impl Validator {
             let (votes, log_identity) =
                 (self.witness.get_last_votes(peer), self.witness.get_log_identity(peer));
             let barrier_vote = self.context.voter.get_read_barrier(Height(0)).last_vote;
-            self.send_answer(
+            self.uplink.send_answer(
+                &mut self.context.env,
                 peer,
                 Message::RecoveryAnswer { nonce, head, votes, log_identity, barrier_vote },
             );
@@ -138,11 +136,16 @@ impl Validator {
             return;
         }
         if relay == from {
-            self.forwarding.record_received_copy(env, &chain.get_committed().cut, relay, batch);
+            self.uplink.forwarding.record_received_copy(
+                env,
+                &chain.get_committed().cut,
+                relay,
+                batch,
+            );
             self.handle_batch(from, batch, true);
         } else if self.handle_batch(from, batch, false) {
             // A repeated batch, or one beyond the grant, would use the uplink at no cost to its owner.
-            self.forwarding.forward_batch(&mut self.context.env, batch, header);
+            self.uplink.forwarding.forward_batch(&mut self.context.env, batch, header);
         }
     }
 
@@ -187,51 +190,9 @@ impl Validator {
             }
             _ => self.instance.get_fetched(item),
         };
-        messages.into_iter().for_each(|message| self.send_answer(peer, message));
-    }
-
-    /// Sends a limited number of bytes per lane. The end of a chain goes first, because the peer
-    /// recognizes each ancestor by its child.
-    fn send_batches(&mut self, peer: ValidatorIndex, items: &[FetchItem]) {
-        let Context { env, lanes, .. } = &mut self.context;
-        let is_leader = self.instance.get_summary().leader == Some(peer);
-        let mut lane_bytes = BTreeMap::<_, usize>::new();
-        for item in items {
-            // The own lane waits for the same budget, so a batch that no proposal needs leaves it half.
-            let is_uplink_spare = env.backlog.reported.uplink < TARGET_BACKLOG / 2
-                && env.grants.uplink_budget.get_refill_duration(env.get_time()) <= COPY_BURST / 2;
-            let (id, ancestor_count, route) = match *item {
-                FetchItem::Batch(id) if is_uplink_spare || is_leader => (id, 0, Route::Direct),
-                FetchItem::Chain(id, ancestor_count) => {
-                    (id, usize::from(ancestor_count), Route::Answer)
-                }
-                _ => continue,
-            };
-            let max_bytes = if route == Route::Answer { MAX_CHAIN_BYTES } else { MAX_BATCH_BYTES };
-            let sent_bytes = lane_bytes.entry(id.owner).or_default();
-            let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
-            let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
-            for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + ancestor_count)) {
-                let byte_count = batch.as_bytes().len();
-                *sent_bytes += byte_count;
-                if *sent_bytes > max_bytes || !self.answer_budget.try_spend(env, peer, byte_count) {
-                    break;
-                }
-                env.push_action(Action::SendBatch(
-                    Recipient::One(peer),
-                    batch.clone(),
-                    route,
-                    Duration::ZERO,
-                ));
-            }
-        }
-    }
-
-    fn send_answer(&mut self, peer: ValidatorIndex, message: Message) {
-        let env = &mut self.context.env;
-        if self.answer_budget.try_spend(env, peer, message.compute_size()) {
-            env.send(Recipient::One(peer), message);
-        }
+        messages
+            .into_iter()
+            .for_each(|message| self.uplink.send_answer(&mut self.context.env, peer, message));
     }
 
     fn handle_block(&mut self, from: ValidatorIndex, block: &Arc<Block>) {

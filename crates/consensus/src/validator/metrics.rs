@@ -19,7 +19,11 @@ impl Validator {
         let env = &self.context.env;
         let (grants, timing) = (&env.grants, &env.timing);
         let rates = [
-            ("lane_demand_bytes_per_second", "The rate that its lane would use.", self.own_demand),
+            (
+                "lane_demand_bytes_per_second",
+                "The rate that its lane would use.",
+                self.uplink.own_demand,
+            ),
             ("lane_rate_bytes_per_second", "The rate that its lane may use.", grants.send_rate),
             ("grant_bytes_per_second", "The rate that it grants to each lane.", grants.own_grant),
             (
@@ -30,7 +34,7 @@ impl Validator {
             (
                 "lane_window_bytes",
                 "How much of its lane its peers may have left to process.",
-                self.own_lane.send_window.get_limit(),
+                self.uplink.own_lane.send_window.get_limit(),
             ),
         ];
         let durations = [
@@ -38,7 +42,7 @@ impl Validator {
             (
                 "delivery_backlog_seconds",
                 "How long its batches wait until its peers have processed them.",
-                self.own_lane.send_window.get_backlog(),
+                self.uplink.own_lane.send_window.get_backlog(),
             ),
             ("pacing_interval_seconds", "The time between its proposals.", timing.pacing_interval),
             (

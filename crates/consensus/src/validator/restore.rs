@@ -2,16 +2,15 @@
 
 use kiravale_kernel::{Verified, Voter};
 
-use super::answer_budget::AnswerBudget;
 use super::deferred::DeferredMessages;
 use super::retransmission::Retransmission;
 use super::{Validator, create_committed_instance};
 use crate::chain::{CatchUp, Chain};
-use crate::environment::Environment;
+use crate::dissemination::Environment;
+use crate::dissemination::Uplink;
+use crate::dissemination::lane::Lanes;
 use crate::evidence::{EvidencePool, VoteHistory};
-use crate::flow::{Dissemination, Forwarding};
 use crate::instance::Context;
-use crate::lane::{Lanes, OwnLane};
 use crate::recovery::{LoggedStarts, Recovery, ReplayProgress, UNKNOWN_START_COUNTER, Witness};
 use crate::switch_policy::SwitchPolicy;
 use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord, own_votes};
@@ -47,21 +46,17 @@ impl Validator {
             replay.apply_record(&mut context, record);
         }
         let tree = &context.chain.tree;
-        context.lanes.release_unused_batches(tree);
+        context.lanes.release_unused_batches(tree.iter_built_tips());
         context.voter.restore_accepted(|hash| tree.get_block(hash).map(|block| block.header));
         let mut validator = Self {
             instance: create_committed_instance(&context),
             pending_abort: None,
             deferred: DeferredMessages::new(own_index),
-            own_lane: OwnLane::new(&context.env, None),
-            own_demand: 0,
-            dissemination: Dissemination::new(&context.env),
-            forwarding: Forwarding::new(&committee),
+            uplink: Uplink::new(&context.env),
             heartbeat_timers: Default::default(),
             recovery: Recovery::new(&mut context.env, replay.starts),
             witness,
             vote_history: VoteHistory::default(),
-            answer_budget: AnswerBudget::new(&committee),
             catch_up: CatchUp::default(),
             replay: ReplayProgress::new(&context),
             retransmission: Retransmission::new(&committee),

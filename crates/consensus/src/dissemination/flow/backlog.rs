@@ -9,16 +9,7 @@ use crate::policy::{
     MAX_REQUEST_BUILD_TIME, NORMAL_SYNC_DURATION, SLOW_BUILD_RETENTION_FACTOR, SLOW_JOB_RETENTION,
     SYNCS_PER_COMMIT, TARGET_BACKLOG,
 };
-use crate::{BuildId, SyncTicket};
-
-/// How long the oldest work has waited for each resource.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
-pub struct Backlogs {
-    /// Input that waits for a thread.
-    pub processor: Duration,
-    /// Batches that wait for the link.
-    pub uplink: Duration,
-}
+use crate::{Backlogs, BuildId, SyncTicket};
 
 /// Work that the core has handed to its driver.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

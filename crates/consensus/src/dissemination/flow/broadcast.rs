@@ -8,14 +8,14 @@ use kiravale_types::{Batch, Incarnation, TokenBucket, ValidatorIndex, ValidatorS
 
 use super::forwarding::sign_route;
 use super::relay_groups::{Group, select_groups};
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{
     COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT, MIN_RELAYED_SLACK, RELAY_BURST,
     RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, ROUTE_LIFETIME,
 };
 use crate::{Action, Heartbeat, Recipient};
 
-pub(crate) struct Dissemination {
+pub(crate) struct Broadcast {
     /// The bytes of the copies that this validator sends itself.
     copy_budget: TokenBucket,
     /// By relay, the use of the quota that it grants.
@@ -32,7 +32,7 @@ struct Delivery {
     groups: Vec<Group>,
 }
 
-impl Dissemination {
+impl Broadcast {
     pub fn new(env: &Environment) -> Self {
         let size = env.get_committee().get_size();
         Self {

@@ -10,8 +10,8 @@ use kiravale_types::{
 
 use super::get_window_bytes;
 use super::send_window::SendWindow;
-use crate::environment::Environment;
-use crate::flow::{compute_batch_cost, compute_cost};
+use crate::dissemination::Environment;
+use crate::dissemination::flow::{compute_batch_cost, compute_cost};
 use crate::policy::{
     BATCH_SEND_DURATION, EMPTY_BATCH_INTERVAL, MIN_FULL_BATCH_BYTES, QUEUE_DURATION, SEND_BURST,
     WINDOW_BATCH_COUNT,

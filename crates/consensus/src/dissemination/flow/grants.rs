@@ -12,7 +12,7 @@ use kiravale_types::{Batch, TokenBucket, ValidatorIndex};
 use super::capacity::Capacity;
 use super::compute_batch_cost;
 use crate::Config;
-use crate::peers::{Peers, select_lowest};
+use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,

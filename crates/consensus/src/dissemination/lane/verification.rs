@@ -5,8 +5,8 @@ use kiravale_types::{BatchId, ValidatorIndex};
 use super::Lanes;
 use super::slots::Validity;
 use crate::Action;
-use crate::environment::Environment;
-use crate::flow::Job;
+use crate::dissemination::Environment;
+use crate::dissemination::flow::Job;
 use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
 
 impl Lanes {

@@ -8,8 +8,8 @@ use kiravale_types::{Batch, BatchId, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use super::get_window_bytes;
 use crate::Config;
-use crate::environment::Environment;
-use crate::flow::compute_batch_cost;
+use crate::dissemination::Environment;
+use crate::dissemination::flow::compute_batch_cost;
 use crate::policy::{
     EVICTION_AGE, MAX_CHAIN_LENGTH, MISSING_BATCH_LIFETIME, RECEIVE_BURST, WINDOW_BATCH_COUNT,
 };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
-use crate::peers::Peers;
+use crate::dissemination::peers::Peers;
 use crate::policy::{
     CHAIN_FAN_OUT, FETCH_MARGIN, HOLDER_PENALTY_DECAY_FACTOR, MAX_ROUND_TRIP, OWNER_FETCH_DELAY,
 };

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use kiravale_types::{Batch, BatchId, Digest, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{
     BATCH_FETCH_DELAY, FETCH_REPORT_DURATION, MAX_CHAIN_LENGTH, NEEDED_BATCH_FETCH_DELAY,
     OWNER_FETCH_DELAY,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kiravale_types::{BatchId, ValidatorIndex, ValidatorSet};
 
 use self::selector::HolderSelector;
-use crate::peers::Peers;
+use crate::dissemination::peers::Peers;
 use crate::policy::{
     CATCH_UP_FETCH_DELAY, FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY,
     MAX_FETCH_DELAY_FACTOR,

@@ -6,8 +6,8 @@ use kiravale_types::{
     Batch, BatchId, Committee, Cut, RelayAssignment, TokenBucket, ValidatorIndex, ValidatorSet,
 };
 
-use super::dissemination::get_copy_rate;
-use crate::environment::Environment;
+use super::broadcast::get_copy_rate;
+use crate::dissemination::Environment;
 use crate::policy::{
     BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_SMALL_BATCHES_PER_S,
     MIN_COPY_COUNT, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY,

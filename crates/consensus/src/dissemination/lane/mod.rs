@@ -23,9 +23,7 @@ pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
 use self::verification::is_designated_verifier;
 pub(crate) use self::verification::needs_statements;
-use crate::chain::BlockTree;
-use crate::environment::Environment;
-use crate::instance::InstanceSummary;
+use crate::dissemination::Environment;
 use crate::policy::{
     AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP,
 };
@@ -94,15 +92,15 @@ impl Lanes {
     pub fn set_role(
         &mut self,
         env: &mut Environment,
-        instance: InstanceSummary,
+        (leader, proposers): (Option<ValidatorIndex>, ValidatorSet),
         is_catching_up: bool,
     ) {
-        (self.leader, env.fetcher.selector.leader) = (instance.leader, instance.leader);
-        if is_designated_verifier(env, instance.leader) {
+        (self.leader, env.fetcher.selector.leader) = (leader, leader);
+        if is_designated_verifier(env, leader) {
             self.designated_until = env.get_time() + VERIFIER_OVERLAP;
         }
-        let previous = std::mem::replace(&mut self.proposers, instance.proposers);
-        for proposer in instance.proposers.difference(previous).iter() {
+        let previous = std::mem::replace(&mut self.proposers, proposers);
+        for proposer in proposers.difference(previous).iter() {
             self.announce_held(env, Recipient::One(proposer), Duration::ZERO);
         }
         self.is_catching_up = is_catching_up;
@@ -185,10 +183,10 @@ impl Lanes {
 
     /// F6: a full lane keeps only the batches of blocks that may have this validator's vote and can
     /// still commit. Those of a failed proposal would otherwise fill its reserve permanently.
-    pub fn release_unused_batches(&mut self, tree: &BlockTree) {
+    pub fn release_unused_batches(&mut self, built_tips: impl Iterator<Item = BatchId> + Clone) {
         let lanes = (0..).map(ValidatorIndex).zip(&mut self.lanes);
         for (owner, lane) in lanes.filter(|(_, lane)| !lane.has_room()) {
-            lane.release_batches(tree.iter_built_tips().filter(|tip| tip.owner == owner));
+            lane.release_batches(built_tips.clone().filter(|tip| tip.owner == owner));
         }
     }
 

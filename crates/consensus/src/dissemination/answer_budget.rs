@@ -2,7 +2,7 @@
 
 use kiravale_types::{Committee, TokenBucket, ValidatorIndex};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{
     ANSWER_BURST, ANSWER_UPLINK_FRACTION, MAX_ANSWER_BYTES_PER_S, MIN_ANSWER_BYTES,
 };

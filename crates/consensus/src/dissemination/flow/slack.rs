@@ -8,7 +8,7 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use crate::Config;
-use crate::peers::{Peers, select_lowest};
+use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{MAX_SLACK, MAX_VOTE_SLACK};
 
 pub(crate) struct Slack {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kiravale_types::{BatchId, ValidatorSet};
 
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::{Announcement, FlowReport, Message, Recipient};
 
 const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use super::{Peers, select_lowest};
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{CANDIDATE_DELAY_FACTOR, PROCESSING_MARGIN};
 
 /// A1: returns whether to complain about `sequencer`. It compares an unloaded round trip with current

@@ -9,8 +9,8 @@ use std::time::Duration;
 use kiravale_types::{BatchId, Cut, ValidatorIndex};
 
 use crate::FlowReport;
-use crate::environment::Environment;
-use crate::peers::compute_median;
+use crate::dissemination::Environment;
+use crate::dissemination::peers::compute_median;
 use crate::policy::{
     MIN_SEND_WINDOW_BYTES, NORMAL_LANE_DELAY, SEND_WINDOW_BACKLOG, SEND_WINDOW_FACTORS,
 };

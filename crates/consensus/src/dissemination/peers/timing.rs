@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Peers;
 use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
-use crate::flow::BacklogMeter;
+use crate::dissemination::flow::BacklogMeter;
 use crate::policy::{
     CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
     NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,

@@ -1,8 +1,8 @@
 //! Flow control: how fast each lane may send (F3), and along which routes (F7).
 
 mod backlog;
+mod broadcast;
 mod capacity;
-mod dissemination;
 mod forwarding;
 mod grants;
 mod relay_groups;
@@ -10,9 +10,8 @@ mod slack;
 
 use kiravale_types::Batch;
 
-pub use self::backlog::Backlogs;
 pub(crate) use self::backlog::{BacklogMeter, Job};
-pub(crate) use self::dissemination::Dissemination;
+pub(crate) use self::broadcast::Broadcast;
 pub(crate) use self::forwarding::Forwarding;
 #[cfg(feature = "fault-injection")]
 pub(crate) use self::forwarding::sign_route;

@@ -13,9 +13,9 @@ use kiravale_types::{
     ValidatorIndex, ValidatorSet, VoteCertificate, VrfInput, VrfProof,
 };
 
-use crate::fetcher::Fetcher;
-use crate::flow::{BacklogMeter, Grants, Job, Slack};
-use crate::peers::{Peers, Timing};
+use crate::dissemination::fetcher::Fetcher;
+use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
+use crate::dissemination::peers::{Peers, Timing};
 use crate::policy::FETCH_DELAY;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 

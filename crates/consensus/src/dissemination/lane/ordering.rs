@@ -11,7 +11,7 @@ use kiravale_types::{
 
 use super::Lanes;
 use super::slots::{Lane, PendingTip, Slot, Validity};
-use crate::environment::Environment;
+use crate::dissemination::Environment;
 use crate::policy::{MAX_CHAIN_LENGTH, PROCESSING_MARGIN, UNAVAILABLE_BYTES};
 use crate::readiness::{NotReady, Readiness};
 
