@@ -4,7 +4,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{Committee, ValidatorIndex};
+use kiravale_types::{Batch, BatchHeader, Committee, MemberId, Request, ValidatorIndex};
 
 use crate::policy::{MAX_PACING_INTERVAL, PACED_VALIDATOR_COUNT};
 use crate::{TermLength, ValidatorKey};
@@ -56,6 +56,16 @@ pub struct Parameters {
 }
 
 impl Config {
+    pub(crate) fn get_member_id(&self) -> MemberId {
+        self.committee.get_validators()[self.own_index.as_usize()].id
+    }
+
+    /// Signs a batch of the own lane, with the id that it has in `committee`.
+    pub(crate) fn sign_batch(&self, header: BatchHeader, requests: &[Request]) -> Batch {
+        let batch = self.key.sign_batch(header, requests, self.committee.get_ledger_id());
+        batch.bind_to_set(&self.committee).expect("`header.owner` is the own member")
+    }
+
     /// F8: each interval brings a message from every validator, so it grows with their number.
     pub(crate) fn get_min_pacing_interval(&self) -> Duration {
         let count = (self.committee.get_size() as u32).max(PACED_VALIDATOR_COUNT);

@@ -108,7 +108,8 @@ pub fn create_replay_filter(
             true
         }
         Ok(Record::Batch(batch)) => {
-            set_number == committee.get_number() && committed_cut.is_below(batch.get_id())
+            set_number == committee.get_number()
+                && batch.bind_to_set(committee).is_none_or(|it| committed_cut.is_below(it.get_id()))
         }
         _ => true,
     }
@@ -166,11 +167,14 @@ impl Record {
     /// The core replays records without verifying their signatures, so this refuses the values that
     /// only a signature check keeps from it otherwise.
     fn check_range(self, committee: &Committee) -> Result<Self, DecodeError> {
-        if !self.is_in_range(committee) {
-            let message = "vote log record has a validator index or round that is out of range";
-            return Err(DecodeError(message.to_owned()));
-        }
-        Ok(self)
+        let record = match self {
+            Self::Batch(batch) => batch.bind_to_set(committee).map(Self::Batch),
+            record => Some(record),
+        };
+        let message = "vote log record has a validator index or round that is out of range";
+        record
+            .filter(|record| record.is_in_range(committee))
+            .ok_or_else(|| DecodeError(message.to_owned()))
     }
 
     fn is_in_range(&self, committee: &Committee) -> bool {

@@ -12,7 +12,8 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::{
     Batch, BatchHeader, BatchId, Block, BlockInputs, CertifiedHead, ChainState, Digest, Epoch,
-    Header, Height, Incarnation, RelayAssignment, Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    Header, Height, Incarnation, MemberId, RelayAssignment, Timestamp, ValidatorIndex, View, Vote,
+    VoteKind,
 };
 
 const NONCE: [u8; 16] = [1; 16];
@@ -282,7 +283,8 @@ fn sign_chain(consortium: &TestConsortium, start_counter: u64, batch_count: usiz
     let incarnation = Incarnation { rejoin_position: None, start_counter };
     let sign_batch = |sequence| {
         let clearance_head = Digest::ZERO;
-        let header = BatchHeader { owner: OWNER, incarnation, sequence, parent, clearance_head };
+        let header =
+            BatchHeader { owner: MemberId(OWNER.0), incarnation, sequence, parent, clearance_head };
         let batch = Batch::sign(header, &[], consortium.committee.get_ledger_id(), key);
         parent = batch.get_id().digest;
         batch

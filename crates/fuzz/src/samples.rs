@@ -11,8 +11,8 @@ use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, CertifiedHead, Complaint,
-    ComplaintCause, Digest, EntryKind, Epoch, Header, Height, Incarnation, LedgerMatch, Request,
-    RequestContent, Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    ComplaintCause, Digest, EntryKind, Epoch, Header, Height, Incarnation, LedgerMatch, MemberId,
+    Request, RequestContent, Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 use tempfile::TempDir;
 
@@ -37,7 +37,8 @@ pub fn sign_request(number: u64) -> Request {
 pub fn sign_batch(sequence: u64, requests: &[Request]) -> Batch {
     let (parent, clearance_head) = (Digest::ZERO, Digest::ZERO);
     let incarnation = Incarnation::default();
-    let header = BatchHeader { owner: SIGNER, incarnation, sequence, parent, clearance_head };
+    let header =
+        BatchHeader { owner: MemberId(SIGNER.0), incarnation, sequence, parent, clearance_head };
     let key = &CONSORTIUM.validator_keys[SIGNER.as_usize()];
     Batch::sign(header, requests, CONSORTIUM.committee.get_ledger_id(), key)
 }

@@ -11,7 +11,7 @@ use kiravale_ledger::{BlockBuilder, Ledger, LedgerOptions, LedgerScanner, Memory
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, ChainState, Digest, Envelope, Epoch, Incarnation,
-    Position, Request, RequestId, Signature, Timestamp, ValidatorIndex,
+    MemberId, Position, Request, RequestId, Signature, Timestamp,
 };
 use rand::seq::IndexedRandom;
 use rustix::time::{ClockId, clock_gettime};
@@ -131,7 +131,7 @@ fn build_draft(consortium: &TestConsortium, parent: &ChainState, is_random: bool
     let first = parent.header.entry_count;
     let requests: Vec<_> = (first..first + REQUESTS_PER_BLOCK).map(build_request).collect();
     let header = BatchHeader {
-        owner: ValidatorIndex(0),
+        owner: MemberId(0),
         incarnation: Incarnation::default(),
         sequence: parent.header.height.0,
         parent: Digest::ZERO,

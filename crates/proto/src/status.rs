@@ -171,6 +171,9 @@ impl From<AbortCause> for v1::Abort {
                 ComplaintCause::ValidatorFlagged(validator) => {
                     (v1::AbortCause::ValidatorFlagged, validator.0)
                 }
+                ComplaintCause::PlannedStop(validator) => {
+                    (v1::AbortCause::PlannedStop, validator.0)
+                }
                 ComplaintCause::ValidatorStalled(validator) => {
                     (v1::AbortCause::ValidatorStalled, validator.0)
                 }
@@ -191,6 +194,7 @@ impl TryFrom<v1::Abort> for AbortCause {
             v1::AbortCause::NoProgress => ComplaintCause::NoProgress,
             v1::AbortCause::Governance => ComplaintCause::Governance,
             v1::AbortCause::BatchDelayed => ComplaintCause::BatchDelayed,
+            v1::AbortCause::PlannedStop => ComplaintCause::PlannedStop(validator),
             v1::AbortCause::ValidatorStalled => ComplaintCause::ValidatorStalled(validator),
             v1::AbortCause::ValidatorFlagged => ComplaintCause::ValidatorFlagged(validator),
             v1::AbortCause::Unspecified => {

@@ -13,18 +13,23 @@ use crate::encoding::encode;
 use crate::evidence::Statement;
 use crate::limits::MAX_BATCH_BYTES;
 use crate::{
-    Committee, DecodeError, Digest, Position, Request, SecretKey, Signable, Signature,
+    Committee, DecodeError, Digest, MemberId, Position, Request, SecretKey, Signable, Signature,
     SignatureBatch, ValidatorIndex, ValidatorSet,
 };
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Releases up to 0.3.0 wrote the owner's index in its validator set as [`BatchHeader::owner`].
+const INDEXED_VERSION: u8 = 1;
 const SIGNATURE_BYTES: usize = 64;
 /// A run ends with the request that brings it to this length. A longer payload is detached.
 const RUN_BYTES: usize = 64 << 10;
 
 /// A well-formed encoded batch. Cloning shares it. Parsing verifies no signature.
 #[derive(Clone)]
-pub struct Batch(Arc<BatchData>);
+pub struct Batch {
+    id: BatchId,
+    data: Arc<BatchData>,
+}
 
 /// One process lifetime of a lane's owner.
 #[derive(
@@ -57,8 +62,8 @@ pub struct Incarnation {
 )]
 #[serde(deny_unknown_fields)]
 pub struct BatchHeader {
-    /// The validator whose lane this is.
-    pub owner: ValidatorIndex,
+    /// The member whose lane this is, so that the signature and digest outlast a shift of indexes (G4).
+    pub owner: MemberId,
     /// The owner's incarnation.
     pub incarnation: Incarnation,
     /// The index within the incarnation, from 0.
@@ -75,18 +80,17 @@ pub struct BatchHeader {
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct BatchId {
-    /// [`BatchHeader::owner`].
+    /// The index of [`BatchHeader::owner`] in the validator set that uses this id.
     pub owner: ValidatorIndex,
     /// [`BatchHeader::incarnation`].
     pub incarnation: Incarnation,
     /// [`BatchHeader::sequence`].
     pub sequence: u64,
-    /// Covers every byte, the signature included, so validity is a function of the digest (L4).
+    /// Covers every byte after the version, so validity is a function of the id (L4).
     pub digest: Digest,
 }
 
 struct BatchData {
-    id: BatchId,
     summary: BatchSummary,
     signature: Signature,
     requests: Vec<Request>,
@@ -162,7 +166,7 @@ impl Batch {
         Self::parse_with_summary(bytes.into(), |_, _, _| summary).expect("the requests fit a batch")
     }
 
-    /// Parses and hashes `bytes` without a copy.
+    /// Parses and hashes `bytes` without a copy. The id is that of set 0 until [`Batch::bind_to_set`].
     pub fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
         Self::parse_with_summary(bytes, BatchSummary::compute)
     }
@@ -180,7 +184,7 @@ impl Batch {
         };
         let mut remainder = signed_bytes;
         let version = u8::deserialize_reader(&mut remainder)?;
-        if version != VERSION {
+        if version != VERSION && version != INDEXED_VERSION {
             return Err(DecodeError(format!("batch has version {version}, expected {VERSION}")));
         }
         let header = BatchHeader::deserialize_reader(&mut remainder)?;
@@ -194,8 +198,31 @@ impl Batch {
         let summary = get_summary(header, &requests, remainder);
         let signature = Signature(*signature);
         let digest = Digest::hash_value("kiravale/batch-id/v1", &(&summary, signature));
-        let id = BatchId { owner, incarnation, sequence, digest };
-        Ok(Self(Arc::new(BatchData { id, summary, signature, requests, bytes })))
+        let id = BatchId { owner: ValidatorIndex(owner.0), incarnation, sequence, digest };
+        Ok(Self { id, data: Arc::new(BatchData { summary, signature, requests, bytes }) })
+    }
+
+    /// Returns the batch with the id that it has in `committee`, or `None` if that lacks its owner.
+    ///
+    /// The version is not signed. Where both versions name the same owner, the result has the current
+    /// one, so one id has one encoding.
+    pub fn bind_to_set(&self, committee: &Committee) -> Option<Self> {
+        let owner = self.find_owner(committee)?;
+        let mut data = self.data.clone();
+        if !self.has_member_id()
+            && committee.get_member_id(owner) == Some(data.summary.header.owner)
+        {
+            data = Self::parse([&[VERSION], &data.bytes[1..]].concat().into()).ok()?.data;
+        }
+        Some(Self { id: BatchId { owner, ..self.id }, data })
+    }
+
+    /// G4: takes a batch that is bound to `previous` into the later set `next`. It returns `None` if
+    /// the owner's key is retired, or the batch names its owner by index.
+    pub fn carry_to_set(&self, previous: &Committee, next: &Committee) -> Option<Self> {
+        let owner = next.find_validator(previous.get_public_key(self.id.owner)?)?;
+        let id = BatchId { owner, ..self.id };
+        self.has_member_id().then(|| Self { id, data: self.data.clone() })
     }
 
     /// Returns whether each of `batches` is valid (L4): signed by its owner, with every request
@@ -220,34 +247,35 @@ impl Batch {
 
     /// Returns the id.
     pub fn get_id(&self) -> &BatchId {
-        &self.0.id
+        &self.id
     }
 
     /// Returns the id of the previous batch, or `None` for the first of an incarnation.
     pub fn get_parent_id(&self) -> Option<BatchId> {
-        let sequence = self.0.id.sequence.checked_sub(1)?;
-        Some(BatchId { sequence, digest: self.0.summary.header.parent, ..self.0.id })
+        let sequence = self.id.sequence.checked_sub(1)?;
+        Some(BatchId { sequence, digest: self.data.summary.header.parent, ..self.id })
     }
 
     /// Returns the requests, which share the batch's bytes.
     pub fn get_requests(&self) -> &[Request] {
-        &self.0.requests
+        &self.data.requests
     }
 
     /// Returns the whole encoding.
     pub fn as_bytes(&self) -> &Bytes {
-        &self.0.bytes
+        &self.data.bytes
     }
 
     /// Returns the summary with the owner's signature, which is not verified.
     pub fn to_statement(&self) -> Statement<BatchSummary> {
-        Statement { body: self.0.summary.clone(), signature: self.0.signature }
+        Statement { body: self.data.summary.clone(), signature: self.data.signature }
     }
 
     /// Iterates over the requests and the bytes of each run.
     pub fn iter_runs(&self) -> impl Iterator<Item = (&[Request], &[u8])> {
-        let start = encode(&(VERSION, self.0.summary.header)).len();
-        split_runs(&self.0.requests, &self.0.bytes[start..]).map(|(run, bytes, _)| (run, bytes))
+        let start = encode(&(VERSION, self.data.summary.header)).len();
+        split_runs(&self.data.requests, &self.data.bytes[start..])
+            .map(|(run, bytes, _)| (run, bytes))
     }
 
     /// Adds the batch's signatures to `signatures`, and returns whether all else in it is valid.
@@ -262,14 +290,28 @@ impl Batch {
                 .all(|request| request.queue_verification(ledger_id, signatures).is_ok())
     }
 
+    fn has_member_id(&self) -> bool {
+        self.data.bytes[0] == VERSION
+    }
+
+    fn find_owner(&self, committee: &Committee) -> Option<ValidatorIndex> {
+        let owner = self.data.summary.header.owner;
+        if self.has_member_id() {
+            committee.find_member_index(owner)
+        } else {
+            Some(ValidatorIndex(owner.0)).filter(|&index| committee.contains(index))
+        }
+    }
+
     fn queue_owner_signature(
         &self,
         committee: &Committee,
         signatures: &mut SignatureBatch,
     ) -> bool {
-        let Some(owner_key) = committee.get_public_key(self.0.id.owner) else { return false };
-        let body = self.0.summary.get_signed_body(committee.get_ledger_id());
-        signatures.push(owner_key, BatchSummary::DOMAIN, &body, &self.0.signature);
+        let owner_key = self.find_owner(committee).and_then(|it| committee.get_public_key(it));
+        let Some(owner_key) = owner_key else { return false };
+        let body = self.data.summary.get_signed_body(committee.get_ledger_id());
+        signatures.push(owner_key, BatchSummary::DOMAIN, &body, &self.data.signature);
         true
     }
 }
@@ -305,7 +347,7 @@ fn split_runs<'a>(
 
 impl PartialEq for Batch {
     fn eq(&self, other: &Self) -> bool {
-        self.0.id == other.0.id
+        self.id == other.id
     }
 }
 
@@ -313,6 +355,6 @@ impl Eq for Batch {}
 
 impl std::fmt::Debug for Batch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Batch({:?}, {} requests)", self.0.id, self.0.requests.len())
+        write!(formatter, "Batch({:?}, {} requests)", self.id, self.data.requests.len())
     }
 }

@@ -232,7 +232,7 @@ impl ChainState {
             cut: self.cut.reorder_lanes(&previous_indexes),
             validators: records.collect(),
             // Other causes name a validator of the outgoing set.
-            last_abort: self.last_abort.filter(|&cause| cause == GOVERNANCE_ABORT),
+            last_abort: self.is_epoch_planned().then_some(GOVERNANCE_ABORT),
             registry: Arc::new(registry),
             is_set_retired: false,
             ..self.clone()
@@ -243,6 +243,15 @@ impl ChainState {
     pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
         let is_revoked = self.is_set_retired && self.registry.is_revoked_in_next_set(key);
         self.registry.get_role(key).filter(|_| !is_revoked)
+    }
+
+    /// Returns whether only a planned stop (A4) or governance has ended the last optimistic epoch. Set
+    /// changes do not alter the result.
+    pub fn is_epoch_planned(&self) -> bool {
+        matches!(
+            self.last_abort,
+            Some(GOVERNANCE_ABORT | AbortCause::Complaints(ComplaintCause::PlannedStop(_)))
+        )
     }
 
     /// Returns the validators that the current optimistic epoch ignores (S6).
@@ -264,9 +273,15 @@ impl ChainState {
     fn apply_handover(&mut self, handover: &Handover) -> Option<()> {
         let Mode::Optimistic { sequencer } = self.mode else { return None };
         let cause = handover.abort.get_cause();
-        if cause == GOVERNANCE_ABORT {
-            // No validator is at fault, so no backoff rises.
-            self.last_abort = Some(cause);
+        self.last_abort = Some(cause);
+        if let AbortCause::Complaints(ComplaintCause::PlannedStop(validator)) = cause {
+            self.validators
+                .get_mut(validator.as_usize())?
+                .leader_backoff
+                .raise(self.header.timestamp);
+        }
+        if self.is_epoch_planned() {
+            // No validator is at fault, so no observation window grows.
             self.start_epoch(Mode::Bft);
             return Some(());
         }
@@ -291,7 +306,6 @@ impl ChainState {
             }
         }
         self.abort_backoff.raise(self.header.timestamp);
-        self.last_abort = Some(cause);
         self.start_epoch(Mode::Bft);
         Some(())
     }

@@ -136,6 +136,11 @@ impl Committee {
         self.origin.as_ref().map_or(Epoch(0), |(_, seal)| seal.head.header.epoch.next().next())
     }
 
+    /// Returns the previous set's certificate for the seal that starts this set.
+    pub fn get_opening_seal(&self) -> Option<&CommitCertificate> {
+        self.origin.as_ref().map(|(_, seal)| seal)
+    }
+
     /// Returns the set that this one replaced.
     pub fn get_previous_set(&self) -> Option<&Arc<Self>> {
         self.origin.as_ref().map(|(previous, _)| previous)

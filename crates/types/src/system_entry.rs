@@ -129,6 +129,8 @@ pub enum ComplaintCause {
     ValidatorFlagged(ValidatorIndex),
     /// Committed governance entries change the validator set or the suspended validators.
     Governance,
+    /// The named validator has announced that it stops (A4).
+    PlannedStop(ValidatorIndex),
 }
 
 /// A validator's statement that it cannot take part in an optimistic epoch (A2).
@@ -210,6 +212,9 @@ impl std::fmt::Display for AbortCause {
             }
             Self::Complaints(ComplaintCause::Governance) => {
                 write!(formatter, "governance changed the validators")
+            }
+            Self::Complaints(ComplaintCause::PlannedStop(validator)) => {
+                write!(formatter, "validator {validator} made a planned stop")
             }
             Self::FaultReport(validator) => {
                 write!(formatter, "validator {validator} reported its own fault")

@@ -24,13 +24,13 @@ impl EquivocateLane {
     }
 
     fn sign_variant(&mut self, batch: &Batch, context: &Context) -> Batch {
-        let id @ BatchId { owner, incarnation, sequence, digest } = *batch.get_id();
+        let id @ BatchId { incarnation, sequence, digest, .. } = *batch.get_id();
+        let owner = context.config.get_member_id();
         let parent = batch.get_parent_id().map_or(Digest::ZERO, |parent| {
             self.find_variant(&parent).map_or(parent.digest, |variant| variant.get_id().digest)
         });
         let header = BatchHeader { owner, incarnation, sequence, parent, clearance_head: digest };
-        let ledger_id = context.config.committee.get_ledger_id();
-        let variant = context.config.key.sign_batch(header, batch.get_requests(), ledger_id);
+        let variant = context.config.sign_batch(header, batch.get_requests());
         push_bounded(&mut self.variants, (id, variant.clone()), MAX_VARIANT_COUNT);
         variant
     }

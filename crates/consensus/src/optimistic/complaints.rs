@@ -55,7 +55,7 @@ impl Complaints {
         complaint: Signed<Complaint>,
     ) {
         let cause = complaint.body.cause;
-        let is_in_range = !matches!(cause, ComplaintCause::ValidatorStalled(validator) | ComplaintCause::ValidatorFlagged(validator) if !env.get_committee().contains(validator));
+        let is_in_range = !matches!(cause, ComplaintCause::ValidatorStalled(validator) | ComplaintCause::ValidatorFlagged(validator) | ComplaintCause::PlannedStop(validator) if !env.get_committee().contains(validator));
         if env.require_valid(from, complaint.signer == from && is_in_range) {
             self.received
                 .entry(cause)

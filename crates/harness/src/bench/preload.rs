@@ -20,8 +20,8 @@ use kiravale_types::fixtures::DisposableSigner;
 use kiravale_types::limits::{MAX_BATCH_BYTES, MAX_REQUEST_BYTES};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Committee, Digest,
-    Epoch, Header, Incarnation, Request, SecretKey, Signed, SignedByMany, Timestamp,
-    ValidatorIndex, Vote, VoteKind,
+    Epoch, Header, Incarnation, MemberId, Request, SecretKey, Signed, SignedByMany, Timestamp,
+    Vote, VoteKind,
 };
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
@@ -163,7 +163,7 @@ impl Preloader<'_> {
         };
         let requests: Vec<_> = plan.iter().map(sign_request).collect();
         let header = BatchHeader {
-            owner: ValidatorIndex(0),
+            owner: MemberId(0),
             incarnation: Incarnation::default(),
             sequence: 0,
             parent: Digest::ZERO,

@@ -11,7 +11,7 @@ use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CommitCertificate, Digest, Epoch, Incarnation,
-    Timestamp, ValidatorIndex,
+    MemberId, Timestamp,
 };
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -40,7 +40,7 @@ fn record_run(
         };
         let requests: Vec<_> = numbers.into_par_iter().map(sign_request).collect();
         let header = BatchHeader {
-            owner: ValidatorIndex(0),
+            owner: MemberId(0),
             incarnation: Incarnation::default(),
             sequence: block_index as u64,
             parent: Digest::ZERO,

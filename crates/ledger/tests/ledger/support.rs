@@ -10,7 +10,7 @@ use kiravale_ledger::{
 use kiravale_types::fixtures::{TestConsortium, verify_range_proof};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Digest, Entry, Epoch,
-    Incarnation, Position, Request, Timestamp, ValidatorIndex,
+    Incarnation, MemberId, Position, Request, Timestamp,
 };
 use tempfile::TempDir;
 
@@ -63,7 +63,7 @@ pub fn sign_request_at(position: u64) -> Request {
 
 pub fn build_draft(parent: &ChainState, requests: &[Request]) -> BlockDraft {
     let header = BatchHeader {
-        owner: ValidatorIndex(0),
+        owner: MemberId(0),
         incarnation: Incarnation::default(),
         sequence: parent.header.height.0,
         parent: Digest::ZERO,

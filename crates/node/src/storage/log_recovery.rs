@@ -185,7 +185,7 @@ mod tests {
     use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
     use kiravale_types::key_file::write_key_file;
-    use kiravale_types::{Batch, BatchHeader, Height, Request, ValidatorIndex};
+    use kiravale_types::{Batch, BatchHeader, Height, MemberId, Request};
 
     use super::*;
     use crate::{NodeConfig, init_data_directory};
@@ -200,7 +200,7 @@ mod tests {
         keys: &OwnKeys,
     ) -> Batch {
         let header = BatchHeader {
-            owner: ValidatorIndex(0),
+            owner: MemberId(0),
             incarnation: Default::default(),
             sequence,
             parent: Digest::ZERO,

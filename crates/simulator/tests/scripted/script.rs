@@ -16,8 +16,8 @@ use kiravale_simulator::{
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Batch, BatchHeader, Block, BlockDraft, BlockInputs, ChainState, Digest,
-    EntryKind, Epoch, FaultReport, Incarnation, Request, RequestContent, Signable, Signed,
-    Timestamp, ValidatorIndex, View, Vote, VoteKind,
+    EntryKind, Epoch, FaultReport, Incarnation, MemberId, Request, RequestContent, Signable,
+    Signed, Timestamp, ValidatorIndex, View, Vote, VoteKind,
 };
 
 pub type Outcome = Result<(), Violation>;
@@ -343,7 +343,7 @@ impl Script {
     /// Signs a batch of `owner` with a zero parent digest, which only sequence number 0 may have.
     pub fn sign_batch(&self, owner: NodeId, sequence: u64, requests: &[Request]) -> Payload {
         let header = BatchHeader {
-            owner: ValidatorIndex(owner as u16),
+            owner: MemberId(owner as u16),
             incarnation: Incarnation::default(),
             sequence,
             parent: Digest::ZERO,

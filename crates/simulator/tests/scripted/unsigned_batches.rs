@@ -6,8 +6,8 @@ use kiravale_consensus::{BftProposal, Event, FetchItem, Message};
 use kiravale_simulator::NodeId;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    Batch, BatchHeader, Block, BlockInputs, Digest, Epoch, Header, Incarnation, ValidatorIndex,
-    View, Vote, VoteKind,
+    Batch, BatchHeader, Block, BlockInputs, Digest, Epoch, Header, Incarnation, MemberId,
+    ValidatorIndex, View, Vote, VoteKind,
 };
 
 use crate::invalid_blocks::sign_batch;
@@ -78,7 +78,7 @@ fn forge_chain(script: &Script, signer: NodeId, owner: NodeId) -> Vec<Batch> {
     let mut parent = Digest::ZERO;
     let sign_next = |sequence| {
         let header = BatchHeader {
-            owner: ValidatorIndex(owner as u16),
+            owner: MemberId(owner as u16),
             incarnation: Incarnation { rejoin_position: None, start_counter: u64::MAX },
             sequence,
             parent,

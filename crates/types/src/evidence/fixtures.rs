@@ -7,7 +7,7 @@ use super::{Evidence, InvalidBatch, Offense};
 use crate::fixtures::TestConsortium;
 use crate::receipt::{ReadReceipt, ServedContent, ServedRange};
 use crate::{
-    Batch, BatchHeader, CertifiedHead, Digest, Epoch, Incarnation, Position, Request,
+    Batch, BatchHeader, CertifiedHead, Digest, Epoch, Incarnation, MemberId, Position, Request,
     ValidatorIndex, Vote, VoteKind,
 };
 
@@ -35,7 +35,8 @@ impl TestConsortium {
         requests: &[Request],
     ) -> Batch {
         let (incarnation, sequence, parent) = (Incarnation::default(), 0, Digest::ZERO);
-        let header = BatchHeader { owner, incarnation, sequence, parent, clearance_head };
+        let header =
+            BatchHeader { owner: MemberId(owner.0), incarnation, sequence, parent, clearance_head };
         let key = &self.validator_keys[owner.as_usize()];
         Batch::sign(header, requests, self.committee.get_ledger_id(), key)
     }

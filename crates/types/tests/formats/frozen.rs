@@ -3,9 +3,9 @@
 
 use kiravale_types::encoding::{encode, format_json, parse_json};
 use kiravale_types::{
-    AbortCertificate, CommitCertificate, Committee, Complaint, ComplaintCause, Digest, Epoch,
-    FaultReport, Genesis, Handover, Height, LedgerMatch, Seal, Timestamp, ValidatorIndex, View,
-    VrfInput,
+    AbortCertificate, Batch, CommitCertificate, Committee, Complaint, ComplaintCause, Digest,
+    Epoch, FaultReport, Genesis, Handover, Height, LedgerMatch, Seal, Timestamp, ValidatorIndex,
+    View, VrfInput,
 };
 
 use crate::support::{CONSORTIUM, build_certificate, sign_batch};
@@ -61,4 +61,16 @@ fn encoders_reproduce_the_fixtures() {
     assert_eq!(CONSORTIUM.genesis.to_json(), GENESIS);
     assert_eq!(format_json(&build_certificate()), CERTIFICATE);
     assert_eq!(format_encodings(), ENCODINGS);
+}
+
+#[test]
+fn batch_of_version_1_keeps_its_id_and_validity() {
+    let expected = sign_batch();
+    let released = Batch::parse([&[1], &expected.as_bytes()[1..]].concat().into()).unwrap();
+    assert_eq!(released.get_id(), expected.get_id());
+    assert_eq!(
+        released.bind_to_set(&CONSORTIUM.committee).unwrap().as_bytes(),
+        expected.as_bytes()
+    );
+    assert_eq!(Batch::verify_each(&[released], &CONSORTIUM.committee), [true]);
 }

@@ -75,8 +75,10 @@ proptest! {
     #[test]
     fn changed_batch_is_invalid_and_has_another_id(bytes in mutate_bytes(sign_batch().as_bytes())) {
         let original = sign_batch();
-        let is_unchanged = bytes == original.as_bytes()[..];
         if let Ok(batch) = Batch::parse(bytes.into()) {
+            // Binding restores the version byte, which is not signed.
+            let batch = batch.bind_to_set(&CONSORTIUM.committee).unwrap_or(batch);
+            let is_unchanged = batch.as_bytes() == original.as_bytes();
             prop_assert_eq!(batch.get_id() == original.get_id(), is_unchanged);
             let validity = Batch::verify_each(&[original, batch], &CONSORTIUM.committee);
             prop_assert_eq!(validity, [true, is_unchanged]);

@@ -7,7 +7,7 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::merkle::{self, Subtree};
 use kiravale_types::{
     Batch, BatchHeader, BlockInputs, CommitCertificate, Digest, Entry, Header, Height, Incarnation,
-    Position, Request, RequestContent, RequestId, Timestamp, ValidatorIndex,
+    MemberId, Position, Request, RequestContent, RequestId, Timestamp,
 };
 
 pub static CONSORTIUM: LazyLock<TestConsortium> = LazyLock::new(|| TestConsortium::new(4, 2));
@@ -48,7 +48,7 @@ pub fn sign_request(number: u128) -> Request {
 
 pub fn sign_batch() -> Batch {
     let header = BatchHeader {
-        owner: ValidatorIndex(1),
+        owner: MemberId(1),
         incarnation: Incarnation { rejoin_position: Some(Position(2)), start_counter: 3 },
         sequence: 4,
         parent: Digest([5; 32]),

@@ -146,7 +146,7 @@ impl OwnLane {
             && env.is_due(self.get_batch_time(env));
         (is_batch_due || is_empty_batch_due).then(|| {
             let header = BatchHeader {
-                owner: env.config.own_index,
+                owner: env.config.get_member_id(),
                 incarnation,
                 sequence: self.last_batch.map_or(0, |id| id.sequence + 1),
                 parent: self.last_batch.map_or(Digest::ZERO, |id| id.digest),
@@ -198,8 +198,7 @@ impl OwnLane {
             request_bytes += request.as_bytes().len();
             requests.push(request);
         }
-        let batch =
-            env.config.key.sign_batch(header, &requests, env.get_committee().get_ledger_id());
+        let batch = env.config.sign_batch(header, &requests);
         let cost = compute_batch_cost(&batch);
         self.rate.take_tokens(cost, now);
         self.send_window.record_batch(*batch.get_id(), cost, now);

@@ -9,8 +9,8 @@ use kiravale_simulator::Payload;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    AbortCertificate, Batch, BatchHeader, Block, EntryKind, Handover, Request, RequestContent,
-    Seal, SecretKey, Signable, Signed, ValidatorIndex,
+    AbortCertificate, Batch, BatchHeader, Block, EntryKind, Handover, MemberId, Request,
+    RequestContent, Seal, SecretKey, Signable, Signed, ValidatorIndex,
 };
 
 use crate::mutation::{FieldEdit, edit_field};
@@ -41,7 +41,7 @@ impl Forger<'_> {
 
     fn forge_batch(&self, batch: &Batch) -> Option<Batch> {
         let header = BatchHeader::deserialize(&mut &batch.as_bytes()[1..]).ok()?;
-        let mut header = BatchHeader { owner: self.signer, ..header };
+        let mut header = BatchHeader { owner: MemberId(self.signer.0), ..header };
         self.edit_fields(&mut header);
         let mut requests = batch.get_requests().to_vec();
         self.resize_list(&mut requests);

@@ -15,7 +15,7 @@ use kiravale_types::evidence::Evidence;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     Auditor, Batch, BatchHeader, BlockDraft, BlockInputs, CommitCertificate, Committee, Digest,
-    EntryKind, Epoch, Incarnation, Request, SecretKey, Timestamp, ValidatorIndex, View,
+    EntryKind, Epoch, Incarnation, MemberId, Request, SecretKey, Timestamp, ValidatorIndex, View,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
@@ -301,7 +301,7 @@ impl FakeConsensus {
 
     fn commit_block(&self, ledger: &mut Ledger, requests: &[Request]) {
         let header = BatchHeader {
-            owner: ValidatorIndex(0),
+            owner: MemberId(0),
             incarnation: Incarnation::default(),
             sequence: 0,
             parent: Digest::ZERO,

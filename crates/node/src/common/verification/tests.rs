@@ -4,7 +4,7 @@ use std::sync::mpsc;
 
 use kiravale_consensus::{Phase, Status};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{BatchHeader, Digest, Signature, ValidatorIndex};
+use kiravale_types::{BatchHeader, Digest, MemberId, Signature};
 
 use super::*;
 
@@ -58,7 +58,7 @@ fn sign_batch(
     requests: &[Request],
 ) -> Batch {
     let header = BatchHeader {
-        owner: ValidatorIndex(owner),
+        owner: MemberId(owner),
         incarnation: Default::default(),
         sequence,
         parent: Digest::ZERO,

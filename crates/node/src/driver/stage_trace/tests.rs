@@ -3,7 +3,9 @@ use std::time::Duration;
 
 use kiravale_consensus::{BftProposal, OptimisticProposal, Recipient, RefusalReason};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{BatchHeader, Block, BlockInputs, ChainState, Request, Signed, View};
+use kiravale_types::{
+    BatchHeader, Block, BlockInputs, ChainState, MemberId, Request, Signed, View,
+};
 
 use super::*;
 
@@ -27,7 +29,13 @@ impl<'a> Fixture<'a> {
         let requests = vec![consortium.sign_request(0, &TestConsortium::build_content(1, b""))];
         let batches = [OWN_INDEX, PEER].map(|owner| {
             let (incarnation, parent, clearance_head) = Default::default();
-            let header = BatchHeader { owner, incarnation, sequence: 0, parent, clearance_head };
+            let header = BatchHeader {
+                owner: MemberId(owner.0),
+                incarnation,
+                sequence: 0,
+                parent,
+                clearance_head,
+            };
             Batch::sign(header, &requests, &Digest::ZERO, &consortium.validator_keys[0])
         });
         let genesis = ChainState::new_genesis(&consortium.committee);

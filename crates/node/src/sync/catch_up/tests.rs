@@ -15,7 +15,7 @@ use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
     Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, Entry, Epoch, Header, Incarnation,
-    PublicKey, Timestamp,
+    MemberId, PublicKey, Timestamp,
 };
 use tokio::net::TcpListener;
 
@@ -82,7 +82,7 @@ fn commit_block(
     let sign_batch = |position: u64| {
         let content = TestConsortium::build_content(position.into(), &vec![7; payload_bytes]);
         let header = BatchHeader {
-            owner: ValidatorIndex(0),
+            owner: MemberId(0),
             incarnation: Incarnation::default(),
             sequence: position,
             parent: Digest::ZERO,

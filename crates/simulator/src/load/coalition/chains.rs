@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kiravale_consensus::{Announcement, FetchItem, Message, RelayHeader, Route};
 use kiravale_types::{
-    Batch, BatchHeader, BatchId, Digest, Incarnation, RelayAssignment, ValidatorIndex, ValidatorSet,
+    Batch, BatchHeader, BatchId, Digest, Incarnation, MemberId, RelayAssignment, ValidatorIndex,
+    ValidatorSet,
 };
 
 use super::{Audience, Chain, Delivery, Effect, Item, Padding, Succession, convert_ms};
@@ -168,7 +169,7 @@ fn sign_chain(
     let sign_batch = |_| {
         let parent = chains.tips.get(&(owner, move_index));
         let header = BatchHeader {
-            owner,
+            owner: MemberId(owner.0),
             incarnation: parent
                 .map_or(Incarnation { rejoin_position: None, start_counter }, |id| id.incarnation),
             sequence: parent.map_or(0, |id| id.sequence + 1),

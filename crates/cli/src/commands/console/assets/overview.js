@@ -67,6 +67,7 @@ function describeAbort({ complaints, fault_report }, getName) {
   if (fault_report !== undefined) return `${getName(fault_report)} reported its own fault`;
   if (complaints?.validator_stalled !== undefined) return `${getName(complaints.validator_stalled)} was silent or lagged`;
   if (complaints?.validator_flagged !== undefined) return `evidence accused ${getName(complaints.validator_flagged)}`;
+  if (complaints?.planned_stop !== undefined) return `${getName(complaints.planned_stop)} made a planned stop`;
   return COMPLAINT_TEXTS[complaints] ?? JSON.stringify(complaints);
 }
 
