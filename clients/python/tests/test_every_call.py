@@ -86,6 +86,7 @@ CONSOLE_ROUTES = [
     "entries/{evidence_position}/evidence",
 ]
 LOCAL_RUST_METHODS = {"skip_failed_records", "new", "get_consortium", "sign_governance"}
+LOCAL_RUST_METHODS |= {"get_failed_request_ids", "fail_record"}
 DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
 
 #: Takes the genesis file of its gateway.

@@ -22,7 +22,6 @@ use tokio::task::{JoinSet, unconstrained, yield_now};
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
 use crate::ordering::{ChainKey, Chains, Dependency, RowOptions};
-use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::record_file::FileId;
 use crate::submission::{Job, Recipient, SubmissionTask};
@@ -131,43 +130,38 @@ impl Client {
     /// Signs and submits `record`, and retries until it is certified or can never commit. Without
     /// a quorum of validators neither can be proven, so callers should set their own timeout.
     pub async fn submit(&self, record: Record) -> Result<CommitCertificate, Error> {
-        let is_ordered = self.get_identity().config.is_ordered;
-        let mut call = is_ordered.then(|| self.0.chains.active_calls.begin_call());
-        let mut submission = self.queue_record(record).await.unwrap_or_else(Submission::from);
-        if let Some(guard) = &call
-            && submission.peek_refusal().is_some()
-            && !self.0.chains.wait_for_earlier_calls(guard).await
-        {
-            // Suspended calls cannot withhold this error, so it releases the task at once.
-            call = None;
-        }
-        let submission = Submission { call, ..submission };
-        match submission.retried_record {
-            // Retries of refused calls must leave the task's budget to the earlier calls.
-            Some(_) => unconstrained(submission).await,
-            None => submission.await,
-        }
+        self.start_submission(record).await?.await
     }
 
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
-    /// waits while `max_pending_requests` submissions are pending.
+    /// waits while `max_pending_requests` submissions are pending. It fails only if `record` is
+    /// invalid or cannot be signed: the [`Submission`] returns every other error.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        let request_id = record.request_id;
-        let mut result = self.queue_record(record).await;
-        if let Some(receipt) = result.as_mut().ok().and_then(Submission::peek_refusal) {
-            if receipt.has_cancelled_call() {
-                receipt.release_failed_records();
-                return Err(Error::PredecessorFailed);
-            }
-            receipt.mark_future_returned(request_id);
+        if self.get_identity().config.is_ordered {
+            self.queue_ordered_record(&None, record, None).await
+        } else {
+            self.queue_unordered_record(record, None).await
         }
-        result.or_else(|outcome| self.return_outcome(&None, outcome))
     }
 
-    /// In ordered mode, lets new records pass all that have failed so far. A program needs it only to
-    /// omit a record whose error the submitting task does not read.
-    pub fn skip_failed_records(&self) {
-        self.0.chains.skip_failed_records();
+    /// In ordered mode, returns the ids of the failed and refused records, in the order in which
+    /// they must be submitted again. New records fail until each is submitted again or skipped.
+    pub fn get_failed_request_ids(&self) -> Vec<RequestId> {
+        self.0.chains.list_failed_ids()
+    }
+
+    /// In ordered mode, lists `request_id` as failed unless it is pending or recorded, so that no
+    /// later record passes one that the caller could not build.
+    pub fn fail_record(&self, request_id: RequestId) {
+        if self.get_identity().config.is_ordered {
+            self.0.chains.fail_record(request_id);
+        }
+    }
+
+    /// In ordered mode, lets later records pass the failed ones with `request_ids`. It ignores an
+    /// id that has not failed, so it has no effect on another record or on a later failure.
+    pub fn skip_failed_records(&self, request_ids: &[RequestId]) {
+        self.0.chains.skip_failed_records(request_ids);
     }
 
     /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
@@ -196,8 +190,7 @@ impl Client {
 
     async fn queue_row(&self, record: Record, row: RowOptions) -> Result<Submission, Error> {
         let key = Some(record.trade_id.as_str().into());
-        let result = self.queue_ordered_record(&key, record, Some(row)).await;
-        result.or_else(|outcome| self.return_outcome(&key, outcome))
+        self.queue_ordered_record(&key, record, Some(row)).await
     }
 
     /// Like [`Client::submit`], for a row of the file `file_id` whose `after` is the
@@ -212,15 +205,6 @@ impl Client {
         let dependency = Some(Dependency { after, hint: None });
         let request = self.sign_record(record, dependency, Some(file_id)).await?;
         self.submit_signed(request.add_hints(request_ids)).await
-    }
-
-    /// The error is the outcome of a record that was not queued.
-    async fn queue_record(&self, record: Record) -> Result<Submission, Outcome> {
-        if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(&None, record, None).await
-        } else {
-            self.queue_unordered_record(record, None).await.map_err(|error| Err(error).into())
-        }
     }
 
     async fn queue_unordered_record(
@@ -255,7 +239,7 @@ impl Client {
         key: &ChainKey,
         record: Record,
         row: Option<RowOptions>,
-    ) -> Result<Submission, Outcome> {
+    ) -> Result<Submission, Error> {
         let file_id = row.map(|row| row.file_id);
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
@@ -269,18 +253,11 @@ impl Client {
         };
         let Some(entry) = entry else {
             drop(permit);
-            return match submission.outcome.try_recv() {
-                Ok(outcome) if outcome.is_observed.is_some() => {
-                    // A caller that retries at once must not starve the task that ends the failure.
-                    yield_now().await;
-                    Err(outcome)
-                }
-                Ok(outcome) => {
-                    yield_now().await;
-                    Ok(Submission { retried_record: Some(record), ..outcome.into() })
-                }
-                Err(_) => Ok(Submission { retried_record: Some(record), ..submission }),
-            };
+            if !submission.outcome.is_empty() {
+                // A caller that retries at once must not starve the task that ends the failure.
+                yield_now().await;
+            }
+            return Ok(Submission { retried_record: Some(record), ..submission });
         };
         // Dropping this call must fail its entry at once, so the task does not own that.
         let (entry, client) = (Arc::new(Mutex::new(Some(entry))), self.clone());
@@ -291,42 +268,31 @@ impl Client {
             consume_budget().await;
             let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
             let result = client.sign_record(record, Some(dependency), file_id).await;
-            let (entry, is_signed) = (weak_entry.upgrade()?.lock().take()?, result.is_ok());
+            let entry = weak_entry.upgrade()?.lock().take()?;
             match result {
-                Ok(request) => entry.set_request(request, permit, &client.0.jobs),
-                Err(error) => entry.complete_entry(Err(error)),
+                Ok(request) => {
+                    entry.set_request(request, permit, &client.0.jobs);
+                    None
+                }
+                Err(error) => {
+                    entry.complete_entry(Err(error.clone()));
+                    Some(error)
+                }
             }
-            Some(is_signed)
         }));
-        let is_signed = tokio::select! {
+        let signing_error = tokio::select! {
             biased;
             Ok(outcome) = &mut submission.outcome => {
+                submission = Submission::from_outcome(outcome);
+                // An earlier record has failed while this one waits for capacity or the signer.
                 if entry.lock().is_some() {
-                    return Err(outcome);
+                    return Ok(submission);
                 }
-                submission = outcome.into();
                 signing.await
             }
-            is_signed = &mut signing => is_signed,
+            signing_error = &mut signing => signing_error,
         };
-        match is_signed.flatten() {
-            Some(true) => Ok(submission),
-            Some(false) => {
-                // The calls that were started together with this one begin now, and fail with it.
-                yield_now().await;
-                Err(submission.receive_failure().await)
-            }
-            None => {
-                drop(entry);
-                Err(submission.outcome.await.unwrap_or_else(|_| Err(Error::Closed).into()))
-            }
-        }
-    }
-
-    /// Converts the outcome of a record that was not queued to the result of its call.
-    fn return_outcome(&self, key: &ChainKey, mut outcome: Outcome) -> Result<Submission, Error> {
-        self.0.chains.mark_returned(key, &mut outcome);
-        outcome.result.map(|certificate| Outcome::from(Ok(certificate)).into())
+        signing_error.flatten().map_or(Ok(submission), Err)
     }
 
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
@@ -343,7 +309,7 @@ impl Client {
             });
         match permit {
             Ok(permit) => self.queue_job(request, permit),
-            Err(error) => Outcome::from(Err(error)).into(),
+            Err(error) => Submission::from_outcome(Err(error)),
         }
     }
 

@@ -105,7 +105,7 @@ impl Job {
             Recipient::Caller(caller, permit) => {
                 drop(permit);
                 // The caller may have dropped its submission.
-                let _ = caller.send(result.into());
+                let _ = caller.send(result);
             }
             Recipient::Chain(entry) => entry.complete_entry(result),
         }

@@ -1,14 +1,11 @@
 //! The pending records of one order, and the `after` of each.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::failed_calls::{ErrorReceipt, FailedCalls, TaskId};
+use super::failed_records::FailedRecords;
 use crate::Error;
 use crate::outcome::Outcome;
 use crate::record_file::FileId;
@@ -26,8 +23,7 @@ pub(super) struct Chain {
     broken_numbers: BTreeSet<u64>,
     /// The requests that must be signed again, each with the number of its entry.
     pub outdated_requests: Vec<(u64, SignedRequest)>,
-    failure: Option<Failure>,
-    failed_calls: Arc<Mutex<FailedCalls>>,
+    pub failed_records: FailedRecords,
 }
 
 struct Entry {
@@ -45,8 +41,6 @@ struct Entry {
     is_sent: bool,
     /// Those of the first call and of its retries.
     callers: Vec<oneshot::Sender<Outcome>>,
-    /// The tasks of those calls.
-    tasks: Vec<TaskId>,
 }
 
 /// What the ledger must hold before a request. It implies that all earlier entries are recorded.
@@ -71,17 +65,6 @@ pub(super) struct SignedRequest {
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
 
-/// While it lasts, every new call fails.
-struct Failure {
-    request_id: RequestId,
-    /// Each failed `Submission` holds a clone, and sets it when it returns its error.
-    is_observed: Arc<AtomicBool>,
-    /// Whether a call has returned the error in place of a `Submission`.
-    is_returned: bool,
-    /// Whether it replaced a failure of a later entry that the caller could still receive.
-    has_unread_successor: bool,
-}
-
 impl Entry {
     /// Returns whether the record that has this id and `expires_at` counts for this entry.
     fn accepts_record(&self, expires_at: Timestamp) -> bool {
@@ -89,16 +72,9 @@ impl Entry {
     }
 }
 
-impl Failure {
-    fn is_unread(&self) -> bool {
-        let is_held = Arc::strong_count(&self.is_observed) > 1 || self.has_unread_successor;
-        is_held && !self.is_observed.load(Ordering::Relaxed)
-    }
-}
-
 impl Chain {
     pub fn is_idle(&self) -> bool {
-        self.entries.is_empty() && self.failure.is_none()
+        self.entries.is_empty() && self.failed_records.is_empty()
     }
 
     pub fn get_revision(&self, number: u64) -> Option<u64> {
@@ -109,74 +85,14 @@ impl Chain {
         Some(self.entries.get(&number)?.dependency)
     }
 
-    /// Returns `false` if a failure refuses the current task's call for `request_id`.
-    pub fn admit_call(&mut self, request_id: RequestId) -> bool {
-        let (has_failure, task) = (self.check_failure(request_id), TaskId::get_current());
-        let mut failed_calls = self.failed_calls.lock();
-        let is_admitted = !has_failure && failed_calls.admit_call(task, request_id);
-        if !is_admitted {
-            failed_calls.add_refusal(task, request_id);
-        }
-        is_admitted
-    }
-
-    pub fn skip_failed_records(&mut self) {
-        self.failure = None;
-        self.failed_calls.lock().clear_calls();
-    }
-
-    /// Ends the failure if the caller knows of it, or has abandoned the failed submissions and
-    /// retries the first. Returns whether it lasts.
-    fn check_failure(&mut self, request_id: RequestId) -> bool {
-        let ended = self.failure.take_if(|failure| {
-            let is_abandoned = Arc::strong_count(&failure.is_observed) == 1;
-            let is_retry = failure.request_id == request_id && !failure.has_unread_successor;
-            failure.is_observed.load(Ordering::Relaxed)
-                || (is_abandoned && (failure.is_returned || is_retry))
-        });
-        if ended.is_some_and(|failure| {
-            failure.request_id == request_id && !failure.is_observed.load(Ordering::Relaxed)
-        }) {
-            ErrorReceipt::new(&self.failed_calls).release_failed_records();
-        }
-        self.failure.is_some()
-    }
-
-    pub fn mark_returned(&mut self, is_observed: &Arc<AtomicBool>) {
-        if let Some(failure) = &mut self.failure {
-            failure.is_returned |= Arc::ptr_eq(&failure.is_observed, is_observed);
-        }
-    }
-
-    pub fn build_error_outcome(&self, request_id: RequestId, error: Error) -> Outcome {
-        let reader = self.failed_calls.lock().get_error_reader(request_id);
-        let is_observed = self.failure.as_ref().map(|failure| failure.is_observed.clone());
-        Outcome {
-            result: Err(error),
-            is_observed,
-            receipt: Some(ErrorReceipt::new(&self.failed_calls)),
-            reader,
-        }
-    }
-
-    /// Returns the callers that await `request_id`, if it is pending, and adds the current task to its own.
+    /// Returns the callers that await `request_id`, if it is pending.
     pub fn join_entry(
         &mut self,
         request_id: RequestId,
     ) -> Option<&mut Vec<oneshot::Sender<Outcome>>> {
-        let Entry { callers, tasks, .. } = self.entries.get_mut(self.numbers.get(&request_id)?)?;
-        tasks.extend(Some(TaskId::get_current()).filter(|task| tasks.last() != Some(task)));
+        let Entry { callers, .. } = self.entries.get_mut(self.numbers.get(&request_id)?)?;
         callers.retain(|caller| !caller.is_closed());
         Some(callers)
-    }
-
-    /// Returns a receiver for the outcome of the last pending entry up to `max_number`.
-    pub fn watch_last_entry(&mut self, max_number: u64) -> Option<oneshot::Receiver<Outcome>> {
-        let (_, Entry { callers, .. }) = self.entries.range_mut(..=max_number).next_back()?;
-        let (sender, receiver) = oneshot::channel();
-        callers.retain(|caller| !caller.is_closed());
-        callers.push(sender);
-        Some(receiver)
     }
 
     pub fn push_entry(
@@ -196,7 +112,6 @@ impl Chain {
             signed: None,
             is_sent: false,
             callers: vec![caller],
-            tasks: vec![TaskId::get_current()],
         };
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
@@ -268,34 +183,16 @@ impl Chain {
             Err(error) => error.clone(),
         };
         self.last_recorded_id = None;
-        let failed_entries =
-            std::iter::once(&entry).chain(self.entries.range(number..).map(|it| it.1));
-        let calls =
-            failed_entries.flat_map(|it| it.tasks.iter().map(|&task| (task, it.request_id)));
-        self.failed_calls.lock().add_failure(calls);
-        // Only the guard of a cancelled call completes an entry with this error.
-        if matches!(result, Err(Error::PredecessorFailed)) {
-            self.failed_calls.lock().mark_cancelled(entry.tasks[0], request_id);
-        }
-        self.failure = Some(Failure {
-            request_id,
-            is_observed: Arc::default(),
-            is_returned: false,
-            has_unread_successor: self.failure.as_ref().is_some_and(Failure::is_unread),
-        });
+        let successors = self.entries.split_off(&number);
+        let successor_ids = successors.values().map(|successor| successor.request_id);
+        self.failed_records.prepend_ids(std::iter::once(request_id).chain(successor_ids));
         let successor_error = match error {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
         };
-        let outcome = if result.is_ok() {
-            result.into()
-        } else {
-            self.build_error_outcome(request_id, error)
-        };
-        self.send_outcome(entry, outcome);
-        for successor in self.entries.split_off(&number).into_values() {
-            let outcome = self.build_error_outcome(successor.request_id, successor_error.clone());
-            self.send_outcome(successor, outcome);
+        self.send_outcome(entry, result);
+        for successor in successors.into_values() {
+            self.send_outcome(successor, Err(successor_error.clone()));
         }
     }
 
@@ -309,14 +206,14 @@ impl Chain {
         self.last_recorded_id = Some(entry.request_id);
         // A file repeats no row.
         if entry.row.is_none() {
-            self.failed_calls.lock().add_recorded_id(entry.request_id);
+            self.failed_records.add_recorded_id(entry.request_id);
         }
         let is_broken = |number: &u64| {
             let successor = &self.entries[number];
             !successor.is_recorded && successor.dependency.after != Some(link)
         };
         self.broken_numbers.extend(self.find_successor(&entry).filter(is_broken));
-        self.send_outcome(entry, result.into());
+        self.send_outcome(entry, result);
     }
 
     /// Returns the number of the pending entry that is linked to `entry`.
@@ -370,25 +267,6 @@ impl Chain {
         for (caller, outcome) in entry.callers.into_iter().zip(outcomes) {
             // The caller may have dropped its submission.
             let _ = caller.send(outcome);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_retry_of_a_dropped_submission_does_not_end_an_older_failure() {
-        for is_successor_held in [false, true] {
-            let (mut chain, first_id) = (Chain::default(), RequestId::generate());
-            let (caller, receiver) = oneshot::channel();
-            let _receiver = is_successor_held.then_some(receiver);
-            chain.push_entry(1, first_id, None, oneshot::channel().0);
-            chain.push_entry(2, RequestId::generate(), None, caller);
-            chain.complete_entry(2, Err(Error::Expired));
-            chain.complete_entry(1, Err(Error::Expired));
-            assert_eq!(chain.check_failure(first_id), is_successor_held);
         }
     }
 }

@@ -1,9 +1,8 @@
 //! Ordered mode, which `docs/api.md` specifies. A record joins a chain when its call begins, and
 //! its `after` keeps it from committing before an earlier record of that chain.
 
-mod active_calls;
 mod chain;
-mod failed_calls;
+mod failed_records;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -13,14 +12,10 @@ use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId, 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use self::active_calls::ActiveCalls;
-pub(crate) use self::active_calls::CallGuard;
 use self::chain::{Chain, SignedRequest};
 pub(crate) use self::chain::{Dependency, RowOptions};
-pub(crate) use self::failed_calls::{ErrorReader, ErrorReceipt};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
@@ -36,16 +31,12 @@ const MAX_SIGNING_COUNT: usize = 16;
 /// The trade id of a file's rows, or `None` for the records of an ordered client.
 pub(crate) type ChainKey = Option<Arc<str>>;
 
-/// Calls whose outcomes are ready count as suspended if none of them returns within this time.
-const SUSPENSION_TIMEOUT: Duration = Duration::from_millis(100);
-
 /// For each chain, the ids to look up.
 type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
 
 pub(crate) struct Chains {
     reader: Arc<Reader>,
     pub runtime: Handle,
-    pub active_calls: ActiveCalls,
     signing_permits: Semaphore,
     state: Mutex<State>,
 }
@@ -76,14 +67,13 @@ impl Chains {
         Arc::new(Self {
             reader,
             runtime: Handle::current(),
-            active_calls: ActiveCalls::default(),
             signing_permits,
             state: Mutex::default(),
         })
     }
 
     /// Registers a call, whose outcome goes to `caller`. It returns a new entry, or
-    /// `None` if the call needs no request: the id is pending, or the chain has failed.
+    /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
     pub fn add_call(
         self: &Arc<Self>,
         key: &ChainKey,
@@ -97,8 +87,8 @@ impl Chains {
             callers.push(caller);
             return None;
         }
-        if !chain.admit_call(request_id) {
-            let _ = caller.send(chain.build_error_outcome(request_id, Error::PredecessorFailed));
+        if !chain.failed_records.admit_call(request_id) {
+            let _ = caller.send(Err(Error::PredecessorFailed));
             return None;
         }
         state.last_number += 1;
@@ -107,43 +97,23 @@ impl Chains {
         Some(self.build_guard(key, number, Error::PredecessorFailed))
     }
 
-    /// Delays a refused `call` while earlier calls of its task hold an error. Otherwise the task
-    /// could consume its whole input as refusals. Returns `false` if those calls are suspended:
-    /// their outcomes are ready, and the task polls `call` but not them.
-    pub async fn wait_for_earlier_calls(&self, call: &CallGuard) -> bool {
-        let max_number = self.state.lock().last_number;
-        let watch_entry = || self.state.lock().chains.get_mut(&None)?.watch_last_entry(max_number);
-        while let Some(call_count) = call.count_withholding_calls() {
-            if let Some(outcome) = watch_entry() {
-                let _ = outcome.await;
-                continue;
-            }
-            let _ = self.runtime.spawn(async { sleep(SUSPENSION_TIMEOUT).await }).await;
-            // A combinator polls the woken calls before it polls this one again.
-            yield_now().await;
-            if call.count_withholding_calls() == Some(call_count) {
-                return false;
-            }
-        }
-        true
+    pub fn list_failed_ids(&self) -> Vec<RequestId> {
+        let state = self.state.lock();
+        state.chains.get(&None).map(|chain| chain.failed_records.list_ids()).unwrap_or_default()
     }
 
-    /// Notes that a call returns the error of `outcome` itself.
-    pub fn mark_returned(self: &Arc<Self>, key: &ChainKey, outcome: &mut Outcome) {
-        // No `Submission` holds this error.
-        outcome.reader = None;
-        match &outcome.receipt {
-            Some(receipt) if outcome.is_predecessor_failure() => receipt.notify_current_task(),
-            Some(receipt) => receipt.release_failed_records(),
-            None => {}
-        }
-        if let Some(is_observed) = &outcome.is_observed {
-            self.update_chain(key, |chain| chain.mark_returned(is_observed));
+    pub fn fail_record(&self, request_id: RequestId) {
+        let mut state = self.state.lock();
+        let chain = state.chains.entry(None).or_default();
+        if chain.join_entry(request_id).is_none() {
+            chain.failed_records.append_id(request_id);
         }
     }
 
-    pub fn skip_failed_records(self: &Arc<Self>) {
-        self.update_chain(&None, Chain::skip_failed_records);
+    pub fn skip_failed_records(&self, request_ids: &[RequestId]) {
+        if let Some(chain) = self.state.lock().chains.get_mut(&None) {
+            request_ids.iter().for_each(|&request_id| chain.failed_records.remove_id(request_id));
+        }
     }
 
     fn build_guard(self: &Arc<Self>, key: &ChainKey, number: u64, error: Error) -> EntryGuard {

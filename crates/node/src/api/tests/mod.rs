@@ -13,6 +13,7 @@ mod governance;
 mod http;
 mod limits;
 mod lying_server;
+mod ordering;
 mod outdated_ledger;
 mod reads;
 mod receipts;

@@ -1,0 +1,79 @@
+//! The failed and refused records of one chain. They follow all of its pending records.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+
+use kiravale_types::RequestId;
+
+/// A batch of up to this many records can be repeated as a whole.
+const MAX_RECORDED_ID_COUNT: usize = 1 << 16;
+
+/// An id leaves the list only by [`FailedRecords::admit_call`] or [`FailedRecords::remove_id`]. So
+/// the list has no size limit: a later record could pass an id that it had evicted.
+#[derive(Default)]
+pub(super) struct FailedRecords {
+    /// In the order of their first calls.
+    ids_by_rank: BTreeMap<i64, RequestId>,
+    ranks: HashMap<RequestId, i64>,
+    /// The most recently recorded ids, whose repetition passes no record.
+    recorded_ids: HashSet<RequestId>,
+    recorded_order: VecDeque<RequestId>,
+}
+
+impl FailedRecords {
+    pub fn is_empty(&self) -> bool {
+        self.ranks.is_empty()
+    }
+
+    pub fn list_ids(&self) -> Vec<RequestId> {
+        self.ids_by_rank.values().copied().collect()
+    }
+
+    /// Returns whether `request_id`, which is not pending, passes no failed record. It removes an
+    /// admitted id from the list, and appends a refused one.
+    pub fn admit_call(&mut self, request_id: RequestId) -> bool {
+        if self.ids_by_rank.values().next().is_none_or(|&first_id| first_id == request_id) {
+            self.remove_id(request_id);
+            return true;
+        }
+        self.append_id(request_id);
+        self.recorded_ids.contains(&request_id)
+    }
+
+    /// Adds a record that is not pending. A listed one keeps its rank.
+    pub fn append_id(&mut self, request_id: RequestId) {
+        let rank = self.ids_by_rank.last_key_value().map_or(0, |(rank, _)| rank + 1);
+        self.insert_id(request_id, rank);
+    }
+
+    /// Adds pending records that have failed, in order. They precede all listed ones.
+    pub fn prepend_ids(&mut self, request_ids: impl DoubleEndedIterator<Item = RequestId>) {
+        for request_id in request_ids.rev() {
+            let rank = self.ids_by_rank.first_key_value().map_or(0, |(rank, _)| rank - 1);
+            self.insert_id(request_id, rank);
+        }
+    }
+
+    pub fn remove_id(&mut self, request_id: RequestId) {
+        if let Some(rank) = self.ranks.remove(&request_id) {
+            self.ids_by_rank.remove(&rank);
+        }
+    }
+
+    pub fn add_recorded_id(&mut self, request_id: RequestId) {
+        if self.recorded_ids.insert(request_id) {
+            self.recorded_order.push_back(request_id);
+        }
+        if self.recorded_order.len() > MAX_RECORDED_ID_COUNT
+            && let Some(oldest_id) = self.recorded_order.pop_front()
+        {
+            self.recorded_ids.remove(&oldest_id);
+        }
+    }
+
+    fn insert_id(&mut self, request_id: RequestId, rank: i64) {
+        if !self.recorded_ids.contains(&request_id) && !self.ranks.contains_key(&request_id) {
+            self.ranks.insert(request_id, rank);
+            self.ids_by_rank.insert(rank, request_id);
+        }
+    }
+}
