@@ -129,3 +129,25 @@ def test_doctor_finds_that_another_directory_answers_for_a_locked_copy(devnet: D
         wait_until(lambda: run_doctor(devnet, 3)["validator"]["severity"] == "ok")
         script = "flock copy/lock flock copy kiravale doctor --data-directory copy || [ $? = 1 ]"
         assert "answers from another data directory" in devnet.run_script(script)
+
+
+def test_doctor_finds_that_a_copy_with_the_same_inode_number_answers(
+    devnet: Devnet, mount_shell: list[str]
+) -> None:
+    """As in a block-level copy, the two directories differ only in their device."""
+    path = devnet.stop_devnet_validator(3)
+    script = f"""
+        for name in original copy; do
+            mkdir $name; mount -t tmpfs -o mode=700 volume $name; cp -a {path}/. $name
+        done
+        [ $(stat -c %i original) = $(stat -c %i copy) ]
+        kiravale run --data-directory original >validator.log 2>&1 &
+        trap "kill $!; wait" EXIT
+        until kiravale status --validator 3 2>&1 | grep -q voting; do sleep 0.1; done
+        kiravale doctor --data-directory original >original.txt || true
+        flock copy/lock flock copy kiravale doctor --data-directory copy >copy.txt || true
+    """
+    devnet.run_command(*mount_shell, script)
+    for name in ("original", "copy"):
+        output = (devnet.working_directory / f"{name}.txt").read_text()
+        assert ("answers from another data directory" in output) == (name == "copy"), output

@@ -103,14 +103,17 @@ def test_clients_cannot_use_up_the_file_descriptors(devnet: Devnet) -> None:
         assert len(os.listdir(f"/proc/{devnet.find_process_id(3)}/fd")) < 240
 
 
-def test_a_lack_of_file_descriptors_is_named_and_survived(devnet: Devnet) -> None:
+@pytest.mark.parametrize("is_idle", [False, True], ids=["loaded", "idle"])
+def test_a_lack_of_file_descriptors_is_named_and_survived(devnet: Devnet, is_idle: bool) -> None:
+    """In an idle validator only the background checks open files."""
     process_id, log_path = devnet.find_process_id(3), devnet.path / "logs/validator-3.log"
     limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
     resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
 
     def submit_until_a_file_is_opened() -> bool:
         rows = "echo kind,trade_id,payload; seq -f payment_release,$$,%0250000g 40"
-        devnet.run_script(f"({rows}) | kiravale submit --file - --validator 0")
+        if not is_idle:
+            devnet.run_script(f"({rows}) | kiravale submit --file - --validator 0")
         return "stopped voting" in log_path.read_text()
 
     wait_until(submit_until_a_file_is_opened)

@@ -6,6 +6,7 @@ mod block;
 mod builder;
 mod checksum;
 mod damage_log;
+mod error_causes;
 mod file_names;
 mod file_system;
 mod key_table;
@@ -19,6 +20,7 @@ mod vote_log;
 pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
 pub use damage_log::DamageLog;
+pub use error_causes::find_os_error;
 pub use file_names::DirectoryKind;
 pub use file_system::{
     AppendFile, Disk, DiskFile, FileSystem, is_irregular_file, measure_pending_file_operation,

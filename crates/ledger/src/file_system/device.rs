@@ -12,6 +12,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::{FileOperation, begin_operation, open_regular_file};
+use crate::error_causes::add_context;
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of the device's block size.
 pub const BLOCK_BYTES: usize = 4096;
@@ -136,7 +137,7 @@ fn probe_device(path: &Path, read_error: &io::Error) -> io::Result<()> {
     };
     read_new_block().map(drop).map_err(|error| {
         let path = path.display();
-        io::Error::other(format!("cannot read {path}: {read_error}; a new file fails too: {error}"))
+        add_context(error, format!("cannot read {path}: {read_error}; a new file fails too"))
     })
 }
 

@@ -197,11 +197,12 @@ impl DataDirectory {
     /// Returns a value that is equal for all paths to this directory, and differs for a copy or on
     /// another machine.
     pub(crate) fn compute_id(&self) -> io::Result<u64> {
-        // Without a boot id, the inode still tells most directories apart.
+        // Without a boot id, the device and the inode still tell most directories apart.
         let boot_id = crate::common::clock::read_boot_id().unwrap_or_default();
-        let inode = std::os::unix::fs::MetadataExt::ino(&self.path.metadata()?);
-        let digest =
-            kiravale_types::Digest::hash_value("kiravale/directory-id/v1", &(boot_id, inode));
+        let metadata = self.path.metadata()?;
+        // A block-level copy has the same inode numbers on another device.
+        let identity = (boot_id, metadata.dev(), metadata.ino());
+        let digest = kiravale_types::Digest::hash_value("kiravale/directory-id/v2", &identity);
         Ok(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
     }
 

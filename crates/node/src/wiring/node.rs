@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::{Disk, PlannedReopening, store_committee};
+use kiravale_ledger::{Disk, PlannedReopening, find_os_error, store_committee};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
@@ -140,7 +140,7 @@ impl Drop for Node {
 }
 
 fn describe_failure(error: &anyhow::Error) -> String {
-    let code = error.root_cause().downcast_ref().and_then(Errno::from_io_error);
+    let code = error.chain().find_map(find_os_error).map(Errno::from_raw_os_error);
     if matches!(code, Some(Errno::MFILE | Errno::NFILE)) {
         let limit = get_open_file_limit();
         format!(

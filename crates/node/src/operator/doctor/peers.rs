@@ -144,10 +144,10 @@ fn check_own_state(
     own_index: usize,
     probe: &Result<Probe>,
 ) -> Result<(Severity, String)> {
-    let own_ids = [0, directory.compute_id()?];
+    let own_id = directory.compute_id()?;
     let status = match (directory.is_locked()?, probe) {
         (false, Err(_)) => return Ok((Severity::Warning, "it is not running".to_owned())),
-        (is_running, Ok(probe)) if !is_running || !own_ids.contains(&probe.status.directory_id) => {
+        (is_running, Ok(probe)) if !is_running || probe.status.directory_id != own_id => {
             bail!("its key answers from another data directory; never run a key twice")
         }
         (true, Err(error)) => bail!("it runs, but not at its public addresses: {error:#}"),
