@@ -74,6 +74,16 @@ impl BlockBuilder {
         &self.head
     }
 
+    pub(crate) fn get_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
+    /// Replaces the newest known validator set by a later one.
+    pub(crate) fn set_committee(&mut self, committee: Arc<Committee>) {
+        self.committee = committee;
+        self.set_head(self.head.clone(), self.frontier.clone());
+    }
+
     /// Returns the number of uncommitted blocks.
     pub fn get_built_count(&self) -> usize {
         self.built.len()

@@ -266,7 +266,7 @@ impl LedgerReader {
             .read_range_header(start_offset..minimum_end, head, accepts_tail)
             .and_then(|header| {
                 header
-                    .verify(&self.0.committee)
+                    .verify(&self.0.get_committee())
                     .map_err(|error| new_damage_error(error.to_string()))
             });
         self.0.watch_read(result, || Some(start_offset)).map(Some)

@@ -39,7 +39,7 @@ impl Shared {
 
     fn is_true_record(&self, mut content: &[u8], head: Option<&StoredHead>) -> io::Result<bool> {
         let Ok(stored) = StoredHead::deserialize(&mut content) else { return Ok(false) };
-        if content.iter().any(|&byte| byte != 0) || !stored.is_valid(&self.committee) {
+        if content.iter().any(|&byte| byte != 0) || !stored.is_valid(&self.get_committee()) {
             return Ok(false);
         }
         let end_offset = self.find_block_end(stored.head.header.height, head)?;
@@ -57,7 +57,7 @@ impl Shared {
         let (mut offset, stored_end) = (start.offset, self.segment_writer.find_stored_end()?);
         let segments = self.segments.clone();
         for block in
-            BlockScan::new(segments, &self.committee, start, stored_end, Workers::default())
+            BlockScan::new(segments, &self.get_committee(), start, stored_end, Workers::default())
         {
             let block = match block {
                 Ok(block) => block,

@@ -135,7 +135,7 @@ impl Ledger {
     /// Durably fills `gaps`, which a scan of this ledger has found, with the certificates of the ledger
     /// in `source`. A gap remains if `source` lacks any of them too.
     pub fn copy_certificates(&self, source: &Path, gaps: &[CertificateGap]) -> io::Result<()> {
-        let file = SparseFile::open_read_only(source, &self.shared.committee);
+        let file = SparseFile::open_read_only(source, &self.shared.get_committee());
         let Some(file) = ignore_damage(file)? else { return Ok(()) };
         gaps.iter().try_for_each(|gap| self.fill_gap(&file, gap))?;
         self.shared.sync_head()
@@ -164,6 +164,6 @@ impl Ledger {
         let height = stored.head.header.height;
         Ok(height < self.get_chain_state().header.height
             && self.shared.get_block_offset(height.next())? == stored.end_offset
-            && stored.is_valid(&self.shared.committee))
+            && stored.is_valid(&self.shared.get_committee()))
     }
 }

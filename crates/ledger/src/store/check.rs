@@ -133,7 +133,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         let generation = shared.integrity.get_generation();
         let (header, end_offset) = match &shared.state.read().head {
             Some(stored) => (stored.head.header, stored.end_offset),
-            None => (Header::new_genesis(&shared.committee), 0),
+            None => (Header::new_genesis(&shared.get_committee()), 0),
         };
         let previous = previous.filter(|previous| previous.generation == generation);
         let start_offset = previous.map_or(0, |previous| previous.end_offset);

@@ -19,7 +19,7 @@ use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_
 use super::shared::Shared;
 use super::tail_copy::has_table_tails;
 use crate::file_system::read_from_device;
-use crate::{FileSystem, MAC_BYTES, StorageKey};
+use crate::{FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// This many runs of one tier merge into a run of the next.
 pub const MERGE_WIDTH: usize = 8;
@@ -28,9 +28,11 @@ pub const MERGE_WIDTH: usize = 8;
 const MERGE_KEYS_PER_S: f64 = 60_000.0;
 /// With this many runs in its tier, a merge is behind and runs at full speed.
 const BACKLOG_RUN_COUNT: usize = MERGE_WIDTH * 7 / 4;
-const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
-/// A checkpoint of this version lacks parts of the chain state.
-const PREVIOUS_KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
+/// The domain of its MAC states a checkpoint's version.
+const KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v4";
+const FORMAT_3_KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
+/// A checkpoint of this version lacks parts of the chain state that have no default.
+const FORMAT_2_KEY_DOMAIN: &str = "kiravale/ledger-checkpoint/v2";
 /// Bounds the time that an edited file takes. Ten million client keys fit.
 const MAX_FILE_BYTES: u64 = 2 << 30;
 /// Bounds the memory that an edited file takes.
@@ -74,13 +76,22 @@ impl Checkpoint {
         }
     }
 
-    /// Returns `None` if the ledger in `directory` has had no checkpoint of this version.
-    pub fn read_file(directory: &Path, key: &StorageKey) -> io::Result<Option<Self>> {
+    /// Returns `None` if the ledger in `directory` has had no usable checkpoint. It durably converts
+    /// one of format 3.
+    pub fn load_file(directory: &Path, options: &LedgerOptions) -> io::Result<Option<Self>> {
+        let LedgerOptions { key, disk, .. } = options;
         let path = directory.join(CHECKPOINT_FILE);
         let read_content = |domain| read_authentic_file(&path, &key.derive_key(domain, &()));
-        match read_content(KEY_DOMAIN)? {
-            Some(content) => Ok(Some(decode(&content)?)),
-            None if read_content(PREVIOUS_KEY_DOMAIN)?.is_some() => Ok(None),
+        if let Some(content) = read_content(KEY_DOMAIN)? {
+            return Ok(Some(decode(&content)?));
+        }
+        match read_content(FORMAT_3_KEY_DOMAIN)? {
+            Some(content) => {
+                let checkpoint = Self::decode_format_3(&content)?;
+                disk.replace_file(&path, &checkpoint.encode_file(key))?;
+                Ok(Some(checkpoint))
+            }
+            None if read_content(FORMAT_2_KEY_DOMAIN)?.is_some() => Ok(None),
             None if read_from_device(&path, 0..1)?.is_empty() => {
                 match has_table_tails(directory, key)? {
                     true => Err(new_damage_error("the checkpoint is missing".to_owned())),
@@ -89,6 +100,12 @@ impl Checkpoint {
             }
             None => Err(new_damage_error("the checkpoint has no MAC of this key".to_owned())),
         }
+    }
+
+    fn decode_format_3(mut content: &[u8]) -> io::Result<Self> {
+        let chain_state = Arc::new(ChainState::deserialize_format_3(&mut content)?);
+        let (end_offset, certificate_count, hasher, clients, runs) = decode(content)?;
+        Ok(Self { chain_state, end_offset, certificate_count, hasher, clients, runs })
     }
 
     /// Fails unless the runs hold one key for each entry.
@@ -326,7 +343,7 @@ mod tests {
 
     use super::*;
     use crate::store::scan::ScanStart;
-    use crate::{FileFault, FileOperation, Ledger, LedgerOptions};
+    use crate::{FileFault, FileOperation, Ledger};
 
     /// A merge that waits for the catalog runs before the failed thread's next instruction.
     #[test]

@@ -87,7 +87,7 @@ impl Ledger {
         let (shared, parent) = (&self.shared, self.get_chain_state().header);
         let frontier = Frontier::load(parent.entry_count, |it| shared.get_subtree_hash(it))?;
         let start = ScanStart { offset: shared.get_byte_count(), parent, frontier };
-        LedgerScanner::open_at(source, shared.committee.clone(), start, synced_end)
+        LedgerScanner::open_at(source, shared.get_committee(), start, synced_end)
     }
 
     fn copy_commits(
@@ -133,7 +133,7 @@ impl Ledger {
         let shared = self.shared.clone();
         self.begin_long_commit()?;
         let result = self.write_long_commit(blocks, scanner, handle_progress);
-        *self = Self::open(&shared.directory, shared.committee.clone(), shared.options.clone())?;
+        *self = Self::open(&shared.directory, shared.get_committee(), shared.options.clone())?;
         if result? != self.shared.get_byte_count() {
             return Err(std::io::Error::other(format!(
                 "the copied blocks after height {height} are unreadable"

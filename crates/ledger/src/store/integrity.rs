@@ -135,7 +135,7 @@ impl Shared {
             layout::restore_file(&self.options.disk, path, &self.sync_lock.lock().tail_copy)
         };
         let restored_paths = [
-            layout::restore_format(&self.directory, &self.committee, &self.options)?,
+            layout::restore_format(&self.directory, &self.get_committee(), &self.options)?,
             restore_durable_length()?,
             restore_tail_copy()?,
             self.restore_checkpoint_file()?,

@@ -184,7 +184,7 @@ impl Ledger {
         mut state: Arc<ChainState>,
         blocks: &[LedgerBlock],
     ) -> Result<Arc<ChainState>, ImportError> {
-        let committee = &self.shared.committee;
+        let committee = &self.shared.get_committee();
         for block in blocks {
             let Header { height, parent, .. } = *block.get_header();
             if parent != state.head {

@@ -134,9 +134,7 @@ pub fn recover_ledger(
 impl Recovery<'_> {
     /// Uses the stored checkpoint if it is authentic and not above `target`, and else the genesis.
     fn open_at_checkpoint(&self, target: Option<&StoredHead>) -> io::Result<(Ledger, ScanStart)> {
-        if let Some(checkpoint) =
-            Checkpoint::read_file(self.directory, &self.options.key).transpose()
-        {
+        if let Some(checkpoint) = Checkpoint::load_file(self.directory, &self.options).transpose() {
             match checkpoint.and_then(|checkpoint| self.load_checkpoint(checkpoint, target)) {
                 Err(error) if is_damage(&error) => {
                     self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
@@ -213,7 +211,7 @@ impl Recovery<'_> {
         let shared = Shared {
             directory: directory.to_path_buf(),
             options: options.clone(),
-            committee: committee.clone(),
+            committee: RwLock::new(committee.clone()),
             segment_writer: SegmentWriter::new(
                 segments.clone(),
                 options.disk.clone(),
@@ -253,7 +251,7 @@ fn replay_blocks(
     let heads = shared.certificates.sparse_file.iter_from(start.offset + 1)?;
     let heads = heads.filter_map(|result| Some(result.ok()?.1));
     let heads = heads.take_while(|stored| stored.end_offset < end_offset);
-    let heads = heads.filter(|stored| stored.is_valid(&shared.committee));
+    let heads = heads.filter(|stored| stored.is_valid(&shared.get_committee()));
     // A record that is out of order is no damage of the blocks. The checks report and replace it.
     let mut last_height = start.parent.height;
     let heads = heads.filter(move |stored| {
@@ -267,13 +265,13 @@ fn replay_blocks(
     let max_memtable_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     let segments = shared.segments.with_read_ahead();
     let mut refusal = None;
-    for block in BlockScan::new(segments, &shared.committee, start, end_offset, workers) {
+    for block in BlockScan::new(segments, &shared.get_committee(), start, end_offset, workers) {
         let block = Arc::new(block?);
         let is_certified = cursor.check_block(&block)?;
         if refusal.is_none() && ledger.builder.import_block(block.clone()).is_err() {
             let height = block.get_header().height;
             refusal = Some(match ledger.builder.get_chain_state().is_set_retired {
-                true => io::Error::other(MissingSetChange(shared.committee.get_number())),
+                true => io::Error::other(MissingSetChange(shared.get_committee().get_number())),
                 false => {
                     io::Error::other(format!("this version cannot apply certified block {height}"))
                 }
@@ -325,7 +323,7 @@ fn finish_recovery(
     if synced_offset > offsets.end {
         shared.retain_certificates(head.as_ref().map_or(Height(0), |it| it.head.header.height))?;
     }
-    shared.certificates.reset_head(head.as_ref(), synced_offset, &shared.committee)?;
+    shared.certificates.reset_head(head.as_ref(), synced_offset, &shared.get_committee())?;
     shared.options.disk.sync_directory(&shared.directory)?;
     let retained_end = synced_offset.min(stored_end).max(offsets.end);
     shared.segment_writer.truncate_stream(

@@ -71,12 +71,13 @@ impl Shared {
     /// Durably copies the certificates above `height`, which recovery then removes from their files.
     pub fn retain_certificates(&self, height: Height) -> io::Result<()> {
         let [sparse_file, head_file] = self.certificates.list_files();
-        let last_height = find_last_height(sparse_file, &self.committee)?.max(height);
+        let last_height = find_last_height(sparse_file, &self.get_committee())?.max(height);
         let heads: Vec<_> = iter_records(head_file, 0)?.collect::<io::Result<_>>()?;
         let head = (heads.into_iter().map(|(_, stored)| stored))
-            .filter(|it| it.head.header.height > last_height && it.is_valid(&self.committee))
+            .filter(|it| it.head.header.height > last_height && it.is_valid(&self.get_committee()))
             .max_by_key(|stored| stored.head.header.height);
-        let mut records = iter_records_above(sparse_file, height, &self.committee)?.peekable();
+        let mut records =
+            iter_records_above(sparse_file, height, &self.get_committee())?.peekable();
         if records.peek().is_none() && head.is_none() {
             return Ok(());
         }
@@ -115,7 +116,7 @@ impl Shared {
             (self.load_scan_start(head)?, self.segment_writer.find_stored_end()?);
         let (segments, mut end_offset) = (self.segments.with_read_ahead(), start.offset);
         for block in
-            BlockScan::new(segments, &self.committee, start, stored_end, Workers::default())
+            BlockScan::new(segments, &self.get_committee(), start, stored_end, Workers::default())
         {
             match block {
                 Ok(block) => end_offset += count_block_bytes(&block),
@@ -132,7 +133,7 @@ impl Shared {
     pub fn retain_foreign_history(&self) -> io::Result<()> {
         let height = self.state.read().chain_state.header.height;
         let certified_end =
-            self.certificates.find_foreign_end(&self.directory, &self.committee, height)?;
+            self.certificates.find_foreign_end(&self.directory, &self.get_committee(), height)?;
         let Some(end_offset) = certified_end.max(self.find_foreign_block_end()?) else {
             return Ok(());
         };
@@ -160,7 +161,7 @@ impl Shared {
 
     /// Stops the ledger if reopening it would recover retained blocks.
     pub fn check_retained_blocks(&self) -> io::Result<()> {
-        let Some(file) = open_retained_file(&self.directory, &self.committee)? else {
+        let Some(file) = open_retained_file(&self.directory, &self.get_committee())? else {
             return Ok(());
         };
         let head = self.state.read().head.clone();
@@ -168,8 +169,9 @@ impl Shared {
             return Ok(());
         };
         let mut records = iter_records(&file, 0)?.filter_map(|record| Some(record.ok()?.1));
-        let next = records
-            .find(|it| it.head.header.height > start.parent.height && it.is_valid(&self.committee));
+        let next = records.find(|it| {
+            it.head.header.height > start.parent.height && it.is_valid(&self.get_committee())
+        });
         let Some(next) = next else { return Ok(()) };
         match self.verify_blocks(start, next) {
             Ok(()) => {
@@ -184,11 +186,13 @@ impl Shared {
     /// Removes the retained certificates once the ledger is durable up to the last of them. The
     /// caller holds `repair_lock`.
     pub fn release_certificates(&self) -> io::Result<()> {
-        let Some(file) = open_retained_file(&self.directory, &self.committee)? else {
+        let Some(file) = open_retained_file(&self.directory, &self.get_committee())? else {
             return Ok(());
         };
         let height = self.state.read().chain_state.header.height;
-        if self.count_retained_bytes() > 0 || height < find_last_height(&file, &self.committee)? {
+        if self.count_retained_bytes() > 0
+            || height < find_last_height(&file, &self.get_committee())?
+        {
             return Ok(());
         }
         self.sync_head()?;
@@ -196,7 +200,7 @@ impl Shared {
     }
 
     pub(super) fn load_scan_start(&self, head: Option<&StoredHead>) -> io::Result<ScanStart> {
-        let Some(stored) = head else { return Ok(ScanStart::new_genesis(&self.committee)) };
+        let Some(stored) = head else { return Ok(ScanStart::new_genesis(&self.get_committee())) };
         let parent = stored.head.header;
         let frontier = Frontier::load(parent.entry_count, |it| self.get_subtree_hash(it))?;
         Ok(ScanStart { offset: stored.end_offset, parent, frontier })
@@ -213,7 +217,7 @@ impl Shared {
         let (segments, end_offset) = (self.segments.clone(), end.end_offset);
         let mut cursor = HeadCursor::new(start.clone(), std::iter::once(end));
         for block in
-            BlockScan::new(segments, &self.committee, start, end_offset, Workers::default())
+            BlockScan::new(segments, &self.get_committee(), start, end_offset, Workers::default())
         {
             cursor.check_block(&block?)?;
         }

@@ -140,19 +140,43 @@ impl Shared {
     /// and later ones that verify. The caller holds `repair_lock`.
     pub fn restore_set_history(&self) -> io::Result<Option<PathBuf>> {
         let path = self.directory.join(ValidatorSetHistory::FILE_NAME);
-        if self.committee.get_number() == 0 && !path.try_exists()? {
+        if self.get_committee().get_number() == 0 && !path.try_exists()? {
             return Ok(None);
         }
-        let text = format_history(&*try_load_committee(&self.directory, self.committee.clone())?);
+        let text = format_history(&*try_load_committee(&self.directory, self.get_committee())?);
         layout::restore_file(&self.options.disk, path, text.as_bytes())
     }
 }
 
+impl LedgerReader {
+    /// Returns the current result of [`Ledger::get_committee`].
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.0.get_committee()
+    }
+}
+
 impl Ledger {
-    /// Returns the newest validator set that was known when the ledger was opened. The ledger may
-    /// end before that set's first block, or at the seal that retires it.
+    /// Returns the newest known validator set. The ledger may end before that set's first block, or at
+    /// the seal that retires it.
     pub fn get_committee(&self) -> &Arc<Committee> {
-        &self.shared.committee
+        self.builder.get_committee()
+    }
+
+    /// Durably records `committee`, and leaves the ledger and all its handles as reopening it would.
+    /// It ignores a set that is already known. Every [`crate::PendingCommit`] must be appended first.
+    pub fn adopt_committee(&mut self, committee: Arc<Committee>) -> io::Result<()> {
+        if committee.get_number() <= self.get_committee().get_number() {
+            return Ok(());
+        }
+        let shared = &self.shared;
+        let _guard = shared.repair_lock.lock();
+        shared.check_usable()?;
+        let committee = try_load_committee(&shared.directory, committee)?;
+        *shared.committee.write() = committee.clone();
+        shared.restore_set_history().inspect_err(|error| shared.record_failure(error))?;
+        self.builder.set_committee(committee);
+        shared.state.write().chain_state = self.get_chain_state();
+        Ok(())
     }
 
     /// Returns the next set, if the head is the seal that retires [`Ledger::get_committee`].
@@ -175,11 +199,11 @@ impl Shared {
         let position = Position(head.header.entry_count - 1);
         let certificate = reader.read_certificate(position, &head)?;
         let certificate = certificate.expect("a head covers its last entry");
-        self.committee.apply_change(&certificate).map(Some).map_err(io::Error::other)
+        self.get_committee().apply_change(&certificate).map(Some).map_err(io::Error::other)
     }
 
     /// If the head is the seal that retires [`Ledger::get_committee`], adds its certificate to the
-    /// history file and returns the next set. The ledger then accepts no block until it is reopened.
+    /// history file and returns the next set. No block follows before [`Ledger::adopt_committee`].
     pub(super) fn store_set_change(
         self: &Arc<Self>,
         chain_state: &ChainState,

@@ -32,7 +32,9 @@ use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions};
 pub struct Shared {
     pub directory: PathBuf,
     pub options: LedgerOptions,
-    pub committee: Arc<Committee>,
+    /// The newest known set. It changes before a block of that set is appended, so it verifies every
+    /// certificate that was read before it.
+    pub committee: RwLock<Arc<Committee>>,
     pub segments: Segments,
     pub segment_writer: SegmentWriter,
     pub certificates: Certificates,
@@ -106,6 +108,10 @@ impl State {
 }
 
 impl Shared {
+    pub fn get_committee(&self) -> Arc<Committee> {
+        self.committee.read().clone()
+    }
+
     pub fn check_usable(&self) -> io::Result<()> {
         match self.failure.get() {
             Some(cause) => Err(io::Error::new(cause.kind(), UnusableLedger(copy_error(cause)))),
@@ -193,7 +199,7 @@ impl Shared {
             }
         }
         let parent = match low - 1 {
-            0 => Header::new_genesis(&self.committee),
+            0 => Header::new_genesis(&self.get_committee()),
             height => read_header(&self.segments, self.get_block_offset(Height(height))?)?,
         };
         // The header comes from a segment, so its entry count may be damaged.

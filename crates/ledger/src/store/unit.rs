@@ -43,7 +43,7 @@ impl Shared {
         let mut boundary = start.clone();
         let segments = self.segments.without_cache();
         let mut scan =
-            BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
+            BlockScan::new(segments, &self.get_committee(), start, end_offset, Workers::default());
         let result = scan.try_for_each(|block| {
             let block = block?;
             if block.get_header().height <= table_height {
@@ -101,7 +101,8 @@ impl Shared {
             if stored.end_offset > head.end_offset {
                 break;
             }
-            let (is_last_valid, end_offset) = (stored.is_valid(&self.committee), stored.end_offset);
+            let (is_last_valid, end_offset) =
+                (stored.is_valid(&self.get_committee()), stored.end_offset);
             heads.push((Some(index), stored));
             if !is_last_valid || end_offset >= offsets.end {
                 return Ok(UnitHeads { heads, is_last_valid });

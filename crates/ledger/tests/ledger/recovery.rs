@@ -275,6 +275,43 @@ fn power_loss_keeps_the_seal_that_the_history_file_names() {
 }
 
 #[test]
+fn open_ledger_and_its_handles_follow_a_set_change() {
+    let consortium = TestConsortium::new(5, 0);
+    let open = |path: &Path| Ledger::open(path, consortium.committee.clone(), build_options());
+    let (directory, follower_directory) = (create_directory(), create_directory());
+    let mut ledger = open(directory.path()).unwrap();
+    let reader = ledger.get_reader();
+    let sealed = commit_set_change(&mut ledger, &consortium);
+    assert_eq!(ledger.build(&build_draft(&sealed, &[])).unwrap(), None);
+    let next_set = ledger.find_next_set().unwrap().unwrap();
+    ledger.adopt_committee(next_set.clone()).unwrap();
+    ledger.adopt_committee(consortium.committee.clone()).unwrap();
+    assert_eq!(reader.get_committee().get_number(), 1);
+    let copy = copy_directory(directory.path());
+    let expected_state = open(copy.path()).unwrap().get_chain_state();
+    assert_eq!(ledger.get_chain_state(), expected_state);
+    assert_eq!(reader.get_chain_state(), expected_state);
+
+    let (incoming, _) = consortium.change_validator_set(sealed.header.height, &[0, 1, 2, 3]);
+    let state = ledger.build(&build_draft(&expected_state, &[])).unwrap().unwrap();
+    ledger.commit(&incoming.certify_header(state.header).into()).unwrap();
+    reader.check_ledger().unwrap();
+
+    // A follower learns the set before it has the seal.
+    let mut follower = open(follower_directory.path()).unwrap();
+    follower.adopt_committee(next_set).unwrap();
+    let header = reader.export_range(0, u64::MAX).unwrap().unwrap();
+    let range = reader.read_range(Position(0), u64::MAX, u64::MAX, &state.header).unwrap();
+    let requests = range.entries.into_iter().map(|entry| entry.request);
+    follower.import(header.attach_entries(requests).unwrap()).unwrap();
+    assert_eq!(follower.get_chain_state(), state);
+    drop(follower);
+    let follower = open(follower_directory.path()).unwrap();
+    assert_eq!(follower.get_chain_state(), state);
+    assert_eq!(follower.get_reader().get_damage_log().take_record(), None);
+}
+
+#[test]
 fn open_makes_the_recovered_head_durable() {
     let (directory, blocks) = TestLedger::new(13).reopen_ledger().close_ledger();
     emulate_power_loss(directory.path()).unwrap();
