@@ -98,21 +98,46 @@ def test_a_resubmitted_address_change_reports_its_original_effect(new_devnet: De
     assert submit_files() == proposals
 
 
-def test_an_offline_replacement_has_a_governance_proof_only_as_a_proposal(
-    new_devnet: Devnet,
-) -> None:
+def test_a_rejected_file_is_never_recorded_although_it_becomes_valid(devnet: Devnet) -> None:
+    public_key = generate_key(devnet, "late.key")
+    arguments = ["revoke-client", public_key, "--signed-output", "early.json"]
+    devnet.run_json_command(*build_command(devnet, 0, *arguments))
+    assert "was rejected" in devnet.run_failing_command("governance", "submit", "early.json")
+    devnet.run_json_command(*build_command(devnet, 0, "register-client", "late.key"))
+    assert "was rejected" in devnet.run_failing_command("governance", "submit", "early.json")
+    registry = devnet.run_json_command("governance", "list", "--clients", "member-0")
+    assert public_key in registry["clients"]
+
+
+def test_an_addition_from_a_public_key_needs_its_proof(devnet: Devnet) -> None:
+    public_key = generate_key(devnet, "joining.key")
+    generate_key(devnet, "joining-validator.key")
+    devnet.run_script(
+        f"kiravale describe member Joining --governance-key {public_key} "
+        "--validator-key joining-validator.key "
+        "--peer-address 127.0.0.1:1 --api-address 127.0.0.1:2 > joining.toml"
+    )
+    command = build_command(devnet, 0, "propose", "add-validator", "joining.toml")
+    assert "prove-key --role governance" in devnet.run_failing_command(*command)
+    arguments = ["prove-key", "joining.key", "--member", "Joining", "--role", "governance"]
+    proof = json.loads(devnet.run_command("kiravale", *arguments))["proof"]
+    proposal = devnet.run_json_command(*command, "--proof", proof)["proposal"]
+    devnet.run_json_command(*build_command(devnet, 0, "withdraw", proposal))
+
+
+def test_an_offline_replacement_has_a_governance_proof(new_devnet: Devnet) -> None:
     devnet = new_devnet
     generate_key(devnet, "signer.key")
     devnet.run_json_command(*build_command(devnet, 1, "replace-key", "signer.key"))
-    for member, role in [("member-2", "governance"), ("member-1", "client")]:
-        generate_key(devnet, f"{role}.key")
-        arguments = [f"{role}.key", "--member", member]
-        options = ["--key=signer.key", f"--signed-output={role}.json"]
+    for member in ["member-2", "member-1"]:
+        generate_key(devnet, f"{member}.key")
+        arguments = [f"{member}.key", "--member", member]
+        options = ["--key=signer.key", f"--signed-output={member}.json"]
         devnet.run_json_command("governance", *options, "replace-key", *arguments)
-        outcome = devnet.run_json_command("governance", "submit", f"{role}.json")
-        expected = devnet.run_command("kiravale", "prove-key", *arguments, "--role", role)
+        outcome = devnet.run_json_command("governance", "submit", f"{member}.json")
+        expected = devnet.run_command("kiravale", "prove-key", *arguments, "--role", "governance")
         assert outcome["key"] == json.loads(expected)
-        assert outcome == devnet.run_json_command("governance", "submit", f"{role}.json")
+        assert outcome == devnet.run_json_command("governance", "submit", f"{member}.json")
 
 
 def test_a_false_registry_hides_no_record_from_the_console(devnet: Devnet) -> None:

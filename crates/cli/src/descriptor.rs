@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_types::{Addresses, Auditor, Member, PublicKey, ValidatorDescriptor, VrfPublicKey};
+use kiravale_types::{
+    Addresses, Auditor, Member, PublicKey, Signature, ValidatorDescriptor, VrfPublicKey,
+};
 use serde::{Deserialize, Serialize};
 
 /// One party's descriptor, or several concatenated.
@@ -21,6 +23,8 @@ pub struct Descriptor {
 pub struct MemberDescriptor {
     pub name: String,
     pub governance_key: PublicKey,
+    /// The proof of possession of `governance_key`. Only an addition needs it.
+    pub governance_proof: Option<Signature>,
     pub public_key: PublicKey,
     pub vrf_key: VrfPublicKey,
     pub peer_address: String,

@@ -52,9 +52,16 @@ pub enum Error {
     /// The request was not sent.
     #[error("max_pending_requests ({0}) submissions are already pending")]
     QueueFull(usize),
-    /// f + 1 validators rejected the governance entry; this is the reason of the last.
+    /// The governance entry never commits: it was rejected for this reason, and its cancellation is
+    /// recorded.
     #[error("the governance entry was rejected: {0:?}")]
     GovernanceRejected(String),
+    /// The outcome is unknown: f + 1 validators find the governance entry invalid for this reason,
+    /// and no cancellation of it can be recorded.
+    #[error(
+        "the governance entry is invalid now, and can be recorded if it becomes valid before it expires: {0:?}"
+    )]
+    GovernanceUndecided(String),
     #[error("invalid subscription filter: {0}")]
     Filter(String),
     #[error("signer failed: {0}")]

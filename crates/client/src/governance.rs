@@ -17,16 +17,16 @@ use self::submission::GovernanceSubmission;
 use crate::connection::{Channel, get_origin};
 use crate::hedged_calls::HedgedCalls;
 use crate::tasks::run_in_task;
+use crate::verifier::check_content;
 use crate::{Client, Error, Record, ValidatorClient};
 
 /// The client keys of a genesis file, or one block of a catch-up response, fit into this.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
 impl Client {
-    /// Signs and submits `entry`, and retries until it is certified, f + 1 validators reject it, or
-    /// it is proven expired (R3). A validator that keeps a rejected entry can record it until
-    /// `request_lifetime` ends, if it becomes valid. After [`Error::Unauthenticated`] the outcome is
-    /// unknown, because the entry itself may have revoked this client's key.
+    /// Signs and submits `entry`, and retries until it is certified, rejected and canceled, or proven
+    /// expired (R3). After [`Error::Unauthenticated`] the outcome is unknown, because the entry itself
+    /// may have revoked this client's key.
     pub async fn submit_governance(
         &self,
         entry: &GovernanceEntry,
@@ -45,7 +45,53 @@ impl Client {
         &self,
         request: &Request,
     ) -> Result<CommitCertificate, Error> {
-        GovernanceSubmission::new(self.get_reader(), request).wait_for_outcome().await
+        self.submit_or_cancel_governance(request, None).await
+    }
+
+    /// Like [`Client::submit_signed_governance`]. A rejection is final only once a
+    /// [`GovernanceEntry::Cancel`] with the signer and request id of `request` is recorded. Without
+    /// such a `cancellation`, this client signs one if it has signed `request`.
+    pub async fn submit_or_cancel_governance(
+        &self,
+        request: &Request,
+        cancellation: Option<Request>,
+    ) -> Result<CommitCertificate, Error> {
+        let submit = async |request: &Request| {
+            Box::pin(GovernanceSubmission::new(self.get_reader(), request).wait_for_outcome()).await
+        };
+        let payload = GovernanceEntry::Cancel.encode();
+        let decide_outcome = |recorded: CommitCertificate, reason: String| match recorded
+            .entry
+            .request
+            .get_payload()
+            == payload
+        {
+            true => Err(Error::GovernanceRejected(reason)),
+            false => check_content(request, recorded),
+        };
+        let reason = match submit(request).await {
+            Err(Error::GovernanceUndecided(reason)) => reason,
+            Err(Error::Conflict(recorded)) => {
+                return decide_outcome(*recorded, "an earlier submission has canceled it".into());
+            }
+            outcome => return outcome,
+        };
+        let key = self.get_identity().signer.get_public_key();
+        let cancellation = match cancellation.filter(|it| it.get_key() == request.get_key()) {
+            Some(cancellation) => cancellation,
+            None if key == request.get_client() && is_member_entry(request) => {
+                let record = Record::new(EntryKind::Governance, "", payload.clone());
+                let record = Record { request_id: request.get_key().request_id, ..record };
+                let result = self.sign_record(record, None, None).await;
+                result.map_err(|error| Error::GovernanceUndecided(format!("{reason}; {error}")))?
+            }
+            None => return Err(Error::GovernanceUndecided(reason)),
+        };
+        match submit(&cancellation).await {
+            Ok(recorded) => decide_outcome(recorded, reason),
+            Err(Error::Conflict(recorded)) => decide_outcome(*recorded, reason),
+            Err(_) => Err(Error::GovernanceUndecided(reason)),
+        }
     }
 
     /// Returns the registry, with the client keys of the member `clients_of`. f + 1 validators report
@@ -194,6 +240,12 @@ impl ValidatorClient {
         }
         Status::unavailable("a server with an unknown key refused the access token")
     }
+}
+
+/// Returns whether `request` is an entry of a governance key. A validator key cannot cancel.
+fn is_member_entry(request: &Request) -> bool {
+    let entry = GovernanceEntry::decode(request.get_payload());
+    !matches!(entry, Ok(GovernanceEntry::Match { .. } | GovernanceEntry::Damage { .. }))
 }
 
 pub(crate) fn build_stub(channel: Channel) -> GovernanceClient<Channel> {

@@ -7,7 +7,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar, scalar};
 use sha2::{Digest as _, Sha512};
 
 use crate::encoding::encode;
-use crate::governance::{GovernanceEntry, SetChange, SetMember, ValidatorKeys};
+use crate::governance::{Addresses, GovernanceEntry, SetChange, SetMember, ValidatorKeys};
 use crate::merkle::{hash_subtrees, verify_subtrees};
 use crate::{
     CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind, Epoch, Genesis, Header,
@@ -187,10 +187,26 @@ impl TestConsortium {
         height: Height,
         indexes: &[usize],
     ) -> (Self, CommitCertificate) {
-        let validators = indexes.iter().map(|&index| SetMember {
-            name: self.committee.get_validators()[index].name.clone(),
-            keys: ValidatorKeys::derive(&self.validator_keys[index]),
-            addresses: None,
+        let members = indexes.iter().map(|&index| {
+            (
+                self.committee.get_validators()[index].name.clone(),
+                self.validator_keys[index].clone(),
+            )
+        });
+        self.replace_validators(height, members.collect(), None)
+    }
+
+    /// Like [`TestConsortium::change_validator_set`], for any names and validator keys.
+    pub fn replace_validators(
+        &self,
+        height: Height,
+        members: Vec<(String, SecretKey)>,
+        addresses: Option<Addresses>,
+    ) -> (Self, CommitCertificate) {
+        let validators = members.iter().map(|(name, key)| SetMember {
+            name: name.clone(),
+            keys: ValidatorKeys::derive(key),
+            addresses: addresses.clone(),
         });
         let (proposer_key, ledger_id) = (&self.validator_keys[0], self.committee.get_ledger_id());
         let input = VrfInput { epoch: Epoch(0), view: View(0), seed: *ledger_id };
@@ -204,10 +220,7 @@ impl TestConsortium {
         let certificate = self.certify_single_entry(height, seal);
         let incoming = Self {
             committee: self.committee.apply_change(&certificate).expect("the change is valid"),
-            validator_keys: indexes
-                .iter()
-                .map(|&index| self.validator_keys[index].clone())
-                .collect(),
+            validator_keys: members.into_iter().map(|(_, key)| key).collect(),
             ..self.clone()
         };
         (incoming, certificate)

@@ -4,6 +4,8 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_zebra::{SigningKey, VerificationKey};
+use rand::TryRng;
+use rand::rngs::SysRng;
 
 use crate::encoding::define_byte_array;
 
@@ -44,9 +46,12 @@ impl PublicKey {
 }
 
 impl SecretKey {
-    /// Generates a key from the operating system's entropy.
+    /// Generates a key from the operating system's entropy. A generator in the process would give
+    /// two children of a fork the same key.
     pub fn generate() -> Self {
-        Self(SigningKey::new(rand::rng()))
+        let mut seed = [0; 32];
+        SysRng.try_fill_bytes(&mut seed).expect("the operating system provides entropy");
+        Self::from_seed(seed)
     }
 
     /// Returns the key with the given RFC 8032 seed.

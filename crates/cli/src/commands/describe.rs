@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use kiravale_types::Auditor;
+use kiravale_types::governance::ProvenKey;
 use kiravale_types::key_file::read_key_file;
 
 use super::read_public_key;
@@ -59,7 +60,10 @@ pub fn print_descriptor(arguments: Arguments) -> Result<()> {
             client_key,
         } => {
             let validator_key = read_key_file(&validator_key)?;
+            let private_key = read_key_file(governance_key.as_ref()).ok();
             descriptor.members.push(MemberDescriptor {
+                governance_proof: private_key
+                    .map(|key| ProvenKey::prove_descriptor_possession(&key, &name).proof),
                 name,
                 governance_key: read_public_key(&governance_key)?,
                 public_key: validator_key.get_public_key(),

@@ -54,7 +54,7 @@ impl<'a> GovernanceSubmission<'a> {
 
     async fn attempt_submission(&self) -> Result<Outcome, Error> {
         match self.send_request(Height(0)).await {
-            Ok(Err(Error::GovernanceRejected(_))) => self.confirm_rejection().await,
+            Ok(Err(Error::GovernanceUndecided(_))) => self.confirm_rejection().await,
             Err(_) if self.errors.lock().iter().any(is_expiry) => self.prove_expiry().await,
             result => result,
         }
@@ -73,7 +73,7 @@ impl<'a> GovernanceSubmission<'a> {
                 Err(Error::Rejected { reason, message, .. })
                     if reason != RejectionReason::Expired =>
                 {
-                    Ok(Err(Error::GovernanceRejected(message)))
+                    Ok(Err(Error::GovernanceUndecided(message)))
                 }
                 Err(error) => {
                     self.errors.lock().push(error.clone());
@@ -81,7 +81,7 @@ impl<'a> GovernanceSubmission<'a> {
                 }
             }
         };
-        let is_certified = |it: &Outcome| !matches!(it, Err(Error::GovernanceRejected(_)));
+        let is_certified = |it: &Outcome| !matches!(it, Err(Error::GovernanceUndecided(_)));
         self.reader.call_until_proven(submit, is_certified).await
     }
 
@@ -91,7 +91,7 @@ impl<'a> GovernanceSubmission<'a> {
     async fn confirm_rejection(&self) -> Result<Outcome, Error> {
         let min_height = get_height(&self.reader.get_latest_head().await?);
         let outcome = self.send_request(min_height).await?;
-        if !matches!(outcome, Err(Error::GovernanceRejected(_))) {
+        if !matches!(outcome, Err(Error::GovernanceUndecided(_))) {
             return Ok(outcome);
         }
         self.reader.get_latest_head().await?;

@@ -64,7 +64,8 @@ impl Target for GovernanceEntryTarget {
             Action::RevokeClient { member: get_name(), public_key: client_key },
             Action::ReplaceGovernanceKey { member: get_name(), key },
             Action::ChangeAddresses { member: get_name(), addresses: addresses.clone() },
-            Action::AddValidator {
+            Action::new_addition("new".into(), &other_key, keys, addresses.clone()),
+            Action::AddValidatorWithoutProof {
                 member: "new".into(),
                 governance_key: public_key,
                 keys,
@@ -75,7 +76,9 @@ impl Target for GovernanceEntryTarget {
             Action::RotateValidatorKey { member: get_name(), keys },
             Action::AddAuditor { auditor: "auditor".into(), public_key },
         ];
-        actions.map(|action| GovernanceEntry::Propose(action).encode()).into()
+        let entries =
+            actions.map(GovernanceEntry::Propose).into_iter().chain([GovernanceEntry::Cancel]);
+        entries.map(|entry| entry.encode()).collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {

@@ -46,12 +46,9 @@ impl Cluster {
         let member = ValidatorIndex(self.world.governance_keys.len() as u16);
         let [governance_key, key] = [(); 2].map(|()| self.generate_key());
         let address = "candidate:1".to_owned();
-        let action = GovernanceAction::AddValidator {
-            member: format_member_name(member),
-            governance_key: governance_key.get_public_key(),
-            keys: ValidatorKeys::derive(&key),
-            addresses: Addresses { peer_address: address.clone(), api_address: address },
-        };
+        let addresses = Addresses { peer_address: address.clone(), api_address: address };
+        let (name, keys) = (format_member_name(member), ValidatorKeys::derive(&key));
+        let action = GovernanceAction::new_addition(name, &governance_key, keys, addresses);
         self.world.governance_keys.push(governance_key);
         self.world.validator_keys.push(vec![key]);
         let node = self.add_node(member, Disk::new_initialized());

@@ -38,6 +38,9 @@ pub enum GovernanceEntry {
         /// The findings.
         record: DamageRecord,
     },
+    /// It changes nothing. It takes the request id of a rejected entry of its signer, which can then
+    /// never be recorded (R2).
+    Cancel,
 }
 
 /// A change to the registry. `member` and `auditor` are names.
@@ -61,7 +64,9 @@ pub enum GovernanceAction {
         member: String,
         addresses: Addresses,
     },
-    AddValidator {
+    /// The addition of releases before 0.4.0. No new block proposes or approves one.
+    #[serde(rename = "add_validator")]
+    AddValidatorWithoutProof {
         member: String,
         governance_key: PublicKey,
         keys: ValidatorKeys,
@@ -92,6 +97,14 @@ pub enum GovernanceAction {
     },
     ReinstateAuditor {
         auditor: String,
+    },
+    AddValidator {
+        member: String,
+        governance_key: PublicKey,
+        /// From [`ProvenKey::prove_descriptor_possession`] or [`ProvenKey::prove_governance_possession`].
+        governance_proof: Signature,
+        keys: ValidatorKeys,
+        addresses: Addresses,
     },
 }
 
@@ -157,6 +170,18 @@ impl GovernanceEntry {
 }
 
 impl GovernanceAction {
+    /// Returns the action that adds `member`, whose own private key is `governance_key`.
+    pub fn new_addition(
+        member: String,
+        governance_key: &SecretKey,
+        keys: ValidatorKeys,
+        addresses: Addresses,
+    ) -> Self {
+        let ProvenKey { public_key: governance_key, proof: governance_proof } =
+            ProvenKey::prove_descriptor_possession(governance_key, &member);
+        Self::AddValidator { member, governance_key, governance_proof, keys, addresses }
+    }
+
     /// Returns the member that may perform the action without a quorum, within its limits.
     pub fn get_self_governing_member(&self) -> Option<&String> {
         match self {
@@ -181,6 +206,12 @@ impl ProvenKey {
     pub fn prove_governance_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
         let proof = key.sign(&GovernanceKeyPossession { member }.get_signing_message(ledger_id));
         Self { public_key: key.get_public_key(), proof }
+    }
+
+    /// Signs the consent of `key` to be the first governance key of `member` in any ledger. A
+    /// descriptor precedes the genesis file, so the ledger id is zero. Only an addition accepts it.
+    pub fn prove_descriptor_possession(key: &SecretKey, member: &str) -> Self {
+        Self::prove_governance_possession(key, &Digest::ZERO, member)
     }
 
     /// Returns whether the proof is for the governance key of `member`.

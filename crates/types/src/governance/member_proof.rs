@@ -119,8 +119,14 @@ impl Registry {
             }
             _ => None,
         };
+        if matches!(action, Some(GovernanceAction::AddValidatorWithoutProof { .. }))
+            && rules > RuleVersion::Third
+        {
+            return Err(GovernanceError::UnprovenAddition);
+        }
         if let Some(
             GovernanceAction::AddValidator { member, keys, .. }
+            | GovernanceAction::AddValidatorWithoutProof { member, keys, .. }
             | GovernanceAction::RotateValidatorKey { member, keys },
         ) = action
             && rules >= RuleVersion::Third
@@ -162,7 +168,7 @@ impl Registry {
         // f members can be a quorum of the base set, so it reserves only a key whose holder has signed
         // a proof of possession for that member.
         let reserves_key = match proposal.action {
-            GovernanceAction::AddValidator { .. } => is_provable,
+            GovernanceAction::AddValidatorWithoutProof { .. } => is_provable,
             _ => is_provable_in_base_set,
         };
         if !is_open(proposal.position) {
@@ -273,7 +279,8 @@ fn get_granted_key(action: &GovernanceAction) -> Option<(PublicKey, &String)> {
     match action {
         GovernanceAction::RegisterClient { member, key }
         | GovernanceAction::ReplaceGovernanceKey { member, key } => Some((key.public_key, member)),
-        GovernanceAction::AddValidator { member, governance_key, .. } => {
+        GovernanceAction::AddValidator { member, governance_key, .. }
+        | GovernanceAction::AddValidatorWithoutProof { member, governance_key, .. } => {
             Some((*governance_key, member))
         }
         _ => None,

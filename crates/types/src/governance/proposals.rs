@@ -50,7 +50,9 @@ impl GovernanceAction {
             Self::RemoveAuditor { auditor }
             | Self::SuspendAuditor { auditor }
             | Self::ReinstateAuditor { auditor } => Some(Subject::Auditor(auditor)),
-            Self::AddValidator { .. } | Self::AddAuditor { .. } => None,
+            Self::AddValidator { .. }
+            | Self::AddValidatorWithoutProof { .. }
+            | Self::AddAuditor { .. } => None,
         }
     }
 }

@@ -51,6 +51,10 @@ pub enum GovernanceError {
         "the member or auditor that the proposal names was removed after it opened; its proposer can withdraw it"
     )]
     ObsoleteProposal,
+    #[error(
+        "the addition has no proof of possession of its governance key; propose it again with release 0.4.0 or later"
+    )]
+    UnprovenAddition,
     #[error("the member has already approved the proposal")]
     AlreadyApproved,
     #[error("the member has not approved the proposal")]
@@ -137,6 +141,7 @@ impl Registry {
                 let name = self.find_governing_member(&signer)?.validator.name.clone();
                 self.withdraw_approval(&name, &id, location.timestamp)
             }
+            GovernanceEntry::Cancel => self.find_governing_member(&signer).map(drop),
         }
     }
 
@@ -219,7 +224,14 @@ impl Registry {
                 self.find_active_member(member)?;
                 require(addresses.is_well_formed(), Error::InvalidAddress)
             }
-            Action::AddValidator { member, governance_key, keys, addresses } => {
+            Action::AddValidator { member, governance_key, keys, addresses, .. }
+            | Action::AddValidatorWithoutProof { member, governance_key, keys, addresses } => {
+                if let Action::AddValidator { governance_proof, .. } = action {
+                    let key = ProvenKey { public_key: *governance_key, proof: *governance_proof };
+                    let is_proven = |id| key.verify_governance_possession(id, member);
+                    let is_proven = is_proven(&Digest::ZERO) || is_proven(&location.ledger_id);
+                    require(is_proven, Error::InvalidGovernanceProof)?;
+                }
                 let is_new_name = self.find_member_number(member).is_err();
                 require(is_new_name && is_name_valid(member), Error::InvalidName)?;
                 require(addresses.is_well_formed(), Error::InvalidAddress)?;
@@ -300,7 +312,8 @@ impl Registry {
                 record.next_validator = Some(SetMember { addresses: Some(addresses), ..validator });
                 record.addresses_changed_at = Some(location.timestamp);
             }
-            Action::AddValidator { member, governance_key, keys, addresses } => {
+            Action::AddValidator { member, governance_key, keys, addresses, .. }
+            | Action::AddValidatorWithoutProof { member, governance_key, keys, addresses } => {
                 let number = self.members.len() as u32;
                 let validator = SetMember { name: member, keys, addresses: Some(addresses) };
                 let status = MemberStatus::Candidate(location.height);

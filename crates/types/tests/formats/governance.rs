@@ -13,9 +13,12 @@ use kiravale_types::governance::{
     GovernanceError as Error, Proposal, ProvenKey, RuleVersion, SetChangeError, ValidatorKeys,
 };
 use kiravale_types::{
-    Addresses, CertificateError, CommitCertificate, Digest, EntryKind, Height, Position, Registry,
-    Role, SecretKey, Timestamp, ValidatorIndex, ValidatorSetHistory,
+    Addresses, CertificateError, CommitCertificate, Digest, EntryKind, Height, MemberId, Position,
+    Registry, Role, SecretKey, Timestamp, ValidatorIndex, ValidatorSetHistory,
 };
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -106,12 +109,8 @@ fn build_addresses() -> Addresses {
 }
 
 fn build_addition(validator_key: &SecretKey) -> Action {
-    Action::AddValidator {
-        member: "new member".into(),
-        governance_key: derive_key(99).get_public_key(),
-        keys: ValidatorKeys::derive(validator_key),
-        addresses: build_addresses(),
-    }
+    let keys = ValidatorKeys::derive(validator_key);
+    Action::new_addition("new member".into(), &derive_key(99), keys, build_addresses())
 }
 
 #[test]
@@ -307,4 +306,28 @@ fn only_a_members_own_validator_records_damage_and_at_most_once_in_ten_minutes()
     ledger.location.timestamp.0 += 1;
     ledger.apply_signed(&keys[1], build_entry(1)).unwrap();
     assert_eq!(ledger.registry.get_damage_summary(&member).unwrap().record_count, 2);
+}
+
+#[test]
+fn member_ids_survive_random_removals_and_additions() {
+    let mut random = SmallRng::seed_from_u64(4);
+    let mut consortium = TestConsortium::new(4, 0);
+    let mut seated: Vec<usize> = (0..4).collect();
+    for height in 1..20 {
+        let mut members: Vec<usize> = (0..9).collect();
+        members.shuffle(&mut random);
+        members.truncate(random.random_range(4..7));
+        let validators = members.iter().map(|&it| (format_name(it), derive_key(it as u8)));
+        let addresses = Some(build_addresses());
+        consortium =
+            consortium.replace_validators(Height(height), validators.collect(), addresses).0;
+        seated.extend(members.iter().filter(|it| !seated.contains(it)).collect::<Vec<_>>());
+        let committee = &consortium.committee;
+        assert_eq!(committee.get_member_id_count(), seated.len());
+        for (id, member) in (0..).map(MemberId).zip(&seated) {
+            let index = members.iter().position(|it| it == member);
+            assert_eq!(committee.find_member_id(&format_name(*member)), Some(id));
+            assert_eq!(committee.find_member_index(id).map(ValidatorIndex::as_usize), index);
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -12,7 +12,7 @@ use crate::commands::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
-#[derive(Clone, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 pub enum MemberAction {
     /// Register the key of a member system
     RegisterClient(NewKey),
@@ -39,12 +39,15 @@ pub enum MemberAction {
 }
 
 /// What needs the approval of a quorum of members.
-#[derive(Clone, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 pub enum QuorumAction {
     /// Add a member and its validator
     AddValidator {
         /// The member's file from `kiravale describe member`, without clients
         descriptor: PathBuf,
+        /// What `kiravale prove-key --role governance` printed, if the file has no governance_proof
+        #[arg(long, value_name = "HEX")]
+        proof: Option<Signature>,
     },
     /// Remove a member and its validator, and revoke all of its keys
     RemoveValidator { member: String },
@@ -75,18 +78,18 @@ pub enum QuorumAction {
     ReinstateAuditor { auditor: String },
 }
 
-#[derive(Clone, clap::Args)]
+#[derive(clap::Args)]
 pub struct Owner {
     /// The member to act on, if it is not the signer's own
     #[arg(long, value_name = "NAME")]
     member: Option<String>,
 }
 
-#[derive(Clone, clap::Args)]
+#[derive(clap::Args)]
 pub struct NewKey {
     /// The new private key file or, with --proof, the public key in hexadecimal or as a file
     new_key: String,
-    /// What `kiravale prove-key` printed for the new key; for another member's governance key, with `--role governance`
+    /// What `kiravale prove-key` printed for the new key; for a governance key, with `--role governance`
     #[arg(long, value_name = "HEX")]
     proof: Option<Signature>,
     #[command(flatten)]
@@ -110,12 +113,9 @@ impl KeyRole {
 
 impl MemberAction {
     /// `get_signer` returns the name of the member whose governance key signs.
-    /// `own_key_role` selects the proof of a new governance key, unless that is known to be another
-    /// member's.
     pub fn build_action(
         self,
         ledger_id: &Digest,
-        own_key_role: KeyRole,
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceAction> {
         let get_name = |owner: Owner| owner.member.map_or_else(&get_signer, Ok);
@@ -135,10 +135,7 @@ impl MemberAction {
                 GovernanceAction::RegisterClient { member, key }
             }
             Self::ReplaceKey(arguments) => {
-                let member = get_name(arguments.owner.clone())?;
-                let is_proposal = get_signer().is_ok_and(|signer| signer != member);
-                let role = if is_proposal { KeyRole::Governance } else { own_key_role };
-                let (member, key) = prove_key(arguments, role)?;
+                let (member, key) = prove_key(arguments, KeyRole::Governance)?;
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }
             Self::RevokeClient { client_key, owner } => {
@@ -157,7 +154,9 @@ impl QuorumAction {
     pub fn build_action(self) -> Result<GovernanceAction> {
         use GovernanceAction as Action;
         Ok(match self {
-            Self::AddValidator { descriptor } => parse_text_file(&descriptor, parse_member)?,
+            Self::AddValidator { descriptor, proof } => {
+                parse_text_file(&descriptor, |text| parse_member(text, proof))?
+            }
             Self::RemoveValidator { member } => Action::RemoveValidator { member },
             Self::SuspendValidator { member } => Action::SuspendValidator { member },
             Self::ReinstateValidator { member } => Action::ReinstateValidator { member },
@@ -172,7 +171,7 @@ impl QuorumAction {
     }
 }
 
-fn parse_member(text: &str) -> Result<GovernanceAction> {
+fn parse_member(text: &str, proof: Option<Signature>) -> Result<GovernanceAction> {
     let Descriptor { members, auditors } = Descriptor::from_toml(text)?;
     let (Ok([member]), []) = (<[_; 1]>::try_from(members), auditors.as_slice()) else {
         bail!("expected the descriptor of exactly one member");
@@ -184,6 +183,10 @@ fn parse_member(text: &str) -> Result<GovernanceAction> {
     Ok(GovernanceAction::AddValidator {
         member: member.name,
         governance_key: member.governance_key,
+        governance_proof: proof.or(member.governance_proof).context(
+            "the descriptor has no governance_proof; the new member must run `kiravale describe member` \
+             with its private governance key, or send the --proof of `kiravale prove-key --role governance`",
+        )?,
         keys: ValidatorKeys { public_key, vrf_key },
         addresses: Addresses { peer_address, api_address },
     })

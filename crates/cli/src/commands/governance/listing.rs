@@ -69,6 +69,7 @@ pub fn describe_governance(entry: &Entry) -> Option<String> {
             GovernanceEntry::Withdraw(id) => format!("withdrawal from proposal {id}"),
             GovernanceEntry::Damage { member, record } => format!("Damage at {member}: {record}"),
             GovernanceEntry::Match { height, .. } => format!("Match at height {height}"),
+            GovernanceEntry::Cancel => "cancellation of a rejected entry".to_owned(),
         },
         EntryKind::SetChange => {
             let SetChange { number, validators, .. } = decode(payload).ok()?;

@@ -21,7 +21,7 @@ use super::GenesisArgument;
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{print_json, print_line};
 
-/// Bounds the time in which a faulty validator can replay an entry that was rejected.
+/// Bounds the time for which an unknown outcome stays open.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -59,7 +59,7 @@ enum Command {
     Sign(SigningCommand),
 }
 
-#[derive(Clone, clap::Subcommand)]
+#[derive(clap::Subcommand)]
 enum SigningCommand {
     /// Open a proposal, with the signer's approval
     #[command(subcommand)]
@@ -93,36 +93,16 @@ pub struct ProofArguments {
 }
 
 impl SigningCommand {
-    /// Returns the entry and, for a replacement of a governance key, a fallback with the other proof.
-    /// Readers of every release apply a client proof, but a proposal, or a replacement at the
-    /// registration limit, needs a governance proof (G1).
-    fn build_entries(
-        self,
-        ledger_id: &Digest,
-        get_signer: impl Fn() -> Result<String>,
-    ) -> Result<(GovernanceEntry, Option<GovernanceEntry>)> {
-        let entry = self.clone().build_entry(ledger_id, KeyRole::Client, &get_signer)?;
-        if !matches!(self, Self::Member(MemberAction::ReplaceKey(_))) {
-            return Ok((entry, None));
-        }
-        let fallback = self.build_entry(ledger_id, KeyRole::Governance, get_signer)?;
-        let fallback = (fallback != entry).then_some(fallback);
-        Ok((entry, fallback))
-    }
-
     fn build_entry(
         self,
         ledger_id: &Digest,
-        own_key_role: KeyRole,
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceEntry> {
         Ok(match self {
             Self::Propose(action) => GovernanceEntry::Propose(action.build_action()?),
-            Self::Member(action) => GovernanceEntry::Propose(action.build_action(
-                ledger_id,
-                own_key_role,
-                get_signer,
-            )?),
+            Self::Member(action) => {
+                GovernanceEntry::Propose(action.build_action(ledger_id, get_signer)?)
+            }
             Self::Approve { id } => GovernanceEntry::Approve(id),
             Self::Withdraw { id } => GovernanceEntry::Withdraw(id),
         })
@@ -143,10 +123,10 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
             return list_registry(&connection, clients.as_deref(), arguments.json).await;
         }
         Command::Submit { file } => {
-            let (request, fallback) = offline::read_signed_entry(&file, ledger_id)?;
+            let (request, cancellation) = offline::read_signed_entry(&file, ledger_id)?;
             let entry = GovernanceEntry::decode(request.get_payload())?;
             let action = submission::find_action(&connection, &entry).await?;
-            submission::submit_with_fallback(&connection, &request, fallback, action).await?
+            submission::submit_entry(&connection, &request, cancellation, action).await?
         }
         Command::Sign(command) => sign_and_submit(&connection, command).await?,
     };
@@ -173,8 +153,7 @@ async fn sign_and_submit(
     check_governance_key(consortium, &connection.public_key)?;
     let signer = retry_read(connection, || client.find_member(connection.public_key)).await?;
     let signer = signer.context("--key is not the governance key of a member")?;
-    let (entry, fallback) =
-        command.build_entries(consortium.get_ledger_id(), || Ok(signer.clone()))?;
+    let entry = command.build_entry(consortium.get_ledger_id(), || Ok(signer.clone()))?;
     let action = submission::find_action(connection, &entry).await?;
     if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
         && action.is_none()
@@ -182,11 +161,7 @@ async fn sign_and_submit(
         bail!("no open proposal has the id {id}; it was executed or withdrawn, or has expired");
     }
     let request = client.sign_governance(&entry).await?;
-    let fallback = match fallback {
-        Some(entry) => Some(client.sign_governance(&entry).await?),
-        None => None,
-    };
-    submission::submit_with_fallback(connection, &request, fallback, action).await
+    submission::submit_entry(connection, &request, None, action).await
 }
 
 async fn list_registry(

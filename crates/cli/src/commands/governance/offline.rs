@@ -17,11 +17,11 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
     let (consortium, key) = arguments.connection.credentials.read_credentials()?;
     let (ledger_id, public_key) = (consortium.get_ledger_id(), key.get_public_key());
     super::check_governance_key(&consortium, &public_key)?;
-    let (entry, fallback) = match arguments.command {
+    let entry = match arguments.command {
         Command::List { .. } | Command::Submit { .. } => {
             bail!("--signed-output needs a subcommand that signs an entry")
         }
-        Command::Sign(command) => command.build_entries(ledger_id, || {
+        Command::Sign(command) => command.build_entry(ledger_id, || {
             let member = consortium.find_member(&public_key);
             member.context("--key is not in the genesis file; name its member with --member")
         })?,
@@ -29,9 +29,10 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
     let lifetime =
         arguments.connection.credentials.extend_lifetime(Duration::from_secs(arguments.lifetime_s));
     let expires_at = Timestamp::read_system_clock().saturating_add(lifetime);
+    let request_id = RequestId::generate();
     let sign_entry = |entry: &GovernanceEntry| {
         let content = RequestContent {
-            request_id: RequestId::generate(),
+            request_id,
             expires_at,
             after: None,
             kind: EntryKind::Governance,
@@ -41,10 +42,7 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
         Request::sign(*ledger_id, &key, &content)
     };
     let request = sign_entry(&entry)?;
-    let text = match fallback {
-        Some(fallback) => format_json(&[&request, &sign_entry(&fallback)?]),
-        None => format_json(&request),
-    };
+    let text = format_json(&[&request, &sign_entry(&GovernanceEntry::Cancel)?]);
     OutputFile::create(path)?.write_content(text)?;
     if arguments.json {
         return print_json(&request);
@@ -60,7 +58,7 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
     print_line(lines.join("\n"))
 }
 
-/// Returns the entry and its fallback. A file with both holds an array.
+/// Returns the entry and its cancellation. A file with both holds an array.
 pub(super) fn read_signed_entry(
     path: &Path,
     ledger_id: &Digest,
@@ -69,10 +67,17 @@ pub(super) fn read_signed_entry(
         true => parse_json::<[Request; 2]>(text).map(|[first, second]| (first, Some(second))),
         false => parse_json(text).map(|request| (request, None)),
     };
-    let (request, fallback) = parse_text_file(path, parse_requests)?;
-    for request in std::iter::once(&request).chain(&fallback) {
+    let (request, cancellation) = parse_text_file(path, parse_requests)?;
+    for request in std::iter::once(&request).chain(&cancellation) {
         request.verify(ledger_id).with_context(|| format!("{path:?} is not valid"))?;
         ensure!(request.get_kind() == EntryKind::Governance, "{path:?} is not a governance entry");
     }
-    Ok((request, fallback))
+    let is_cancellation = |it: &Request| {
+        it.get_key() == request.get_key() && it.get_payload() == GovernanceEntry::Cancel.encode()
+    };
+    ensure!(
+        cancellation.as_ref().is_none_or(is_cancellation),
+        "the second entry of {path:?} is not the cancellation of the first; sign it again with this release"
+    );
+    Ok((request, cancellation))
 }

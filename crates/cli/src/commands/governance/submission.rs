@@ -24,16 +24,6 @@ pub(super) struct Outcome {
     pub proposal: Option<Digest>,
 }
 
-/// f + 1 validators have rejected an entry.
-#[derive(Debug)]
-struct Rejection(String);
-
-impl std::fmt::Display for Rejection {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.0)
-    }
-}
-
 /// Returns the action that `entry` proposes, or that of the open proposal that it names.
 pub(super) async fn find_action(
     connection: &Connection,
@@ -44,45 +34,25 @@ pub(super) async fn find_action(
         GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => {
             retry_read(connection, || connection.client.find_proposed_action(*id)).await?
         }
-        GovernanceEntry::Match { .. } | GovernanceEntry::Damage { .. } => None,
+        GovernanceEntry::Match { .. }
+        | GovernanceEntry::Damage { .. }
+        | GovernanceEntry::Cancel => None,
     })
 }
 
-/// Submits `request`, or `fallback` if validators cannot record that. `action` is the result of
-/// [`find_action`] for `request` before the submission.
-pub(super) async fn submit_with_fallback(
+/// `action` is the result of [`find_action`] for `request` before the submission.
+pub(super) async fn submit_entry(
     connection: &Connection,
     request: &Request,
-    fallback: Option<Request>,
-    action: Option<GovernanceAction>,
-) -> Result<Outcome> {
-    let Some(fallback) = fallback else { return submit_entry(connection, request, action).await };
-    let signer =
-        retry_read(connection, || connection.client.find_member(request.get_client())).await?;
-    let member = action.as_ref().and_then(GovernanceAction::get_self_governing_member);
-    // A thief's validator must not see a proof that registers the proposed key as a client key.
-    if signer.is_some_and(|signer| member == Some(&signer)) {
-        match submit_entry(connection, request, action).await {
-            // The cause is the registration limit, or a signer that `fallback` has already revoked.
-            // With any other, `fallback` is rejected too.
-            Err(error) if error.is::<Rejection>() => {}
-            result => return result,
-        }
-    }
-    let action = find_action(connection, &GovernanceEntry::decode(fallback.get_payload())?).await?;
-    submit_entry(connection, &fallback, action).await
-}
-
-async fn submit_entry(
-    connection: &Connection,
-    request: &Request,
+    cancellation: Option<Request>,
     action: Option<GovernanceAction>,
 ) -> Result<Outcome> {
     let client = &connection.client;
     // The entry may revoke the key that makes these calls.
     let head = retry_read(connection, || client.get_latest_head()).await?;
     retry_read(connection, || client.find_member(request.get_client())).await?;
-    let outcome = connection.wait_for_response(client.submit_signed_governance(request)).await;
+    let submission = client.submit_or_cancel_governance(request, cancellation);
+    let outcome = connection.wait_for_response(submission).await;
     let entry = outcome.context(UNKNOWN_OUTCOME)?.map_err(|it| explain_error(it, request))?.entry;
     let position = entry.position;
     let proposal = match GovernanceEntry::decode(request.get_payload())? {
@@ -98,7 +68,9 @@ async fn submit_entry(
             is_proposal.then(|| Proposal::compute_id(position, &action))
         }
         GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => Some(id),
-        GovernanceEntry::Match { .. } | GovernanceEntry::Damage { .. } => None,
+        GovernanceEntry::Match { .. }
+        | GovernanceEntry::Damage { .. }
+        | GovernanceEntry::Cancel => None,
     };
     Ok(Outcome { position, action, proposal })
 }
@@ -106,11 +78,15 @@ async fn submit_entry(
 /// Adds to `error` what it leaves open about `request`.
 fn explain_error(error: Error, request: &Request) -> anyhow::Error {
     match error {
-        Error::Expired | Error::ClockBehind(_) | Error::Conflict(_) => error.into(),
-        Error::GovernanceRejected(_) => anyhow!(Rejection(format!(
-            "{error}; it is not recorded, but can be if it becomes valid before {}",
+        Error::Expired
+        | Error::ClockBehind(_)
+        | Error::Conflict(_)
+        | Error::GovernanceRejected(_) => error.into(),
+        Error::GovernanceUndecided(reason) => anyhow!(
+            "the outcome is unknown: the entry is invalid now ({reason:?}), but could not be \
+             canceled, so it can be recorded if it becomes valid before {}",
             format_timestamp(request.get_expires_at())
-        ))),
+        ),
         Error::Unauthenticated { .. } => anyhow::Error::new(error).context(
             "the outcome is unknown, because the entry may have revoked --key; \
              `kiravale governance list` with another key shows the registry",

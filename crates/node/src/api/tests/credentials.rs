@@ -144,7 +144,7 @@ async fn registered_client_submits_until_it_is_revoked() {
     assert!(
         matches!(outcome, Err(Error::GovernanceRejected(reason)) if reason.contains("revoked"))
     );
-    assert_eq!(cluster.get_entry_count(), position.0 + 1);
+    assert_eq!(cluster.get_entry_count(), position.0 + 2, "only the cancellation follows");
 }
 
 #[tokio::test]

@@ -49,6 +49,30 @@ async fn expiry_is_reported_only_at_a_head_later_than_expires_at() {
     assert!(matches!(outcome, Err(Error::Expired)), "{outcome:?}");
 }
 
+/// The revocation becomes valid when its key is registered.
+#[tokio::test]
+async fn rejected_entry_is_never_recorded_although_it_becomes_valid() {
+    let (cluster, key) = (Cluster::start().await, SecretKey::generate());
+    let signer =
+        cluster.create_configured_client(&cluster.fixture.governance_keys[0], build_config());
+    let (relay, member) = (cluster.create_client(1), "member-0".to_owned());
+    let key = ProvenKey::prove_possession(&key, cluster.consortium.get_ledger_id(), &member);
+    let action =
+        GovernanceAction::RevokeClient { member: member.clone(), public_key: key.public_key };
+    let revocation = signer.sign_governance(&GovernanceEntry::Propose(action)).await.unwrap();
+    let outcome = wait_for(relay.submit_signed_governance(&revocation)).await;
+    assert!(matches!(outcome, Err(Error::GovernanceUndecided(_))), "{outcome:?}");
+    let outcome = wait_for(signer.submit_signed_governance(&revocation)).await;
+    assert!(matches!(outcome, Err(Error::GovernanceRejected(_))), "{outcome:?}");
+
+    let registration = GovernanceEntry::Propose(GovernanceAction::RegisterClient { member, key });
+    wait_for(signer.submit_governance(&registration)).await.unwrap();
+    let outcome = wait_for(relay.submit_signed_governance(&revocation)).await;
+    assert!(matches!(outcome, Err(Error::GovernanceRejected(_))), "{outcome:?}");
+    let view = wait_for(relay.get_registry(Some("member-0"))).await.unwrap();
+    assert!(view.clients.contains(&key.public_key));
+}
+
 /// Clients 0 and 4 belong to member 0.
 #[tokio::test]
 async fn client_key_that_submits_its_own_revocation_gets_the_certificate() {

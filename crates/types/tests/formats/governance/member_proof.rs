@@ -243,7 +243,13 @@ fn a_minority_reserves_no_key_without_a_proof_of_possession() {
             let removal = Action::RemoveValidator { member: format_name(member) };
             ledger.approve_and_withdraw(removal, count);
         }
-        ledger.approve_and_withdraw(build_addition_with_governance_key(&key), 3);
+        let mut forged = build_addition_with_governance_key(&derive_key(13));
+        let Action::AddValidator { governance_key, .. } = &mut forged else { unreachable!() };
+        *governance_key = key.get_public_key();
+        assert_eq!(ledger.propose_action(0, forged), Err(Error::InvalidGovernanceProof));
+        ledger.rules = RuleVersion::Third;
+        ledger.approve_and_withdraw(build_addition_without_proof(&key), 3);
+        ledger.rules = RuleVersion::Current;
         let keys = ValidatorKeys::derive(&key);
         let rotation = Action::RotateValidatorKey { member: format_name(3), keys };
         assert_eq!(ledger.pass_action(rotation), Ok(()));
@@ -259,13 +265,18 @@ fn a_quorum_reserves_the_governance_key_of_an_addition() {
     assert_eq!(ledger.propose_action(2, registration), Err(Error::InvalidKey));
 }
 
-fn build_addition_with_governance_key(key: &SecretKey) -> Action {
-    Action::AddValidator {
+fn build_addition_without_proof(governance_key: &SecretKey) -> Action {
+    Action::AddValidatorWithoutProof {
         member: "other member".into(),
-        governance_key: key.get_public_key(),
+        governance_key: governance_key.get_public_key(),
         keys: ValidatorKeys::derive(&derive_key(12)),
         addresses: build_addresses(),
     }
+}
+
+fn build_addition_with_governance_key(key: &SecretKey) -> Action {
+    let keys = ValidatorKeys::derive(&derive_key(12));
+    Action::new_addition("other member".into(), key, keys, build_addresses())
 }
 
 #[test]
@@ -308,16 +319,28 @@ fn a_key_that_the_second_rules_registered_has_a_proof_for_one_member() {
     assert_ne!(member, Some(format_name(3)), "the key has a valid proof for a second member");
 }
 
-/// A known issue: the removal of the added member lets a certificate omit both set changes.
+/// The removal of the added member lets a certificate omit both set changes.
 #[test]
-#[should_panic(expected = "the key has a valid proof for a second member")]
-fn an_addition_without_a_quorum_proves_no_member_in_a_recurring_set() {
+fn the_quorum_of_a_recurring_set_reserves_the_key_of_an_addition() {
     let (mut ledger, client) = (Ledger::new(4), derive_key(1));
     ledger.add_member();
     ledger.approve_and_withdraw(build_addition_with_governance_key(&client), 3);
-    let positions = ledger.list_approval_positions();
-    ledger.propose_action(2, ledger.build_registration(&client, 2)).unwrap();
+    let registration = ledger.build_registration(&client, 2);
+    assert_eq!(ledger.propose_action(2, registration.clone()), Err(Error::InvalidKey));
     ledger.change_set(Action::RemoveValidator { member: "new member".into() });
-    let member = ledger.verify_positions(&client, positions);
-    assert_eq!(member, None, "the key has a valid proof for a second member");
+    assert_eq!(ledger.propose_action(2, registration), Err(Error::InvalidKey));
+}
+
+#[test]
+fn an_addition_without_a_proof_takes_effect_only_under_the_earlier_rules() {
+    let (mut ledger, key) = (Ledger::new(4), derive_key(12));
+    let addition = build_addition_without_proof(&derive_key(1));
+    assert_eq!(ledger.propose_action(0, addition.clone()), Err(Error::UnprovenAddition));
+    ledger.rules = RuleVersion::Third;
+    let id = ledger.propose_action(0, addition).unwrap();
+    ledger.rules = RuleVersion::Current;
+    assert_eq!(ledger.apply_entry(1, Entry::Approve(id)), Err(Error::UnprovenAddition));
+    ledger.rules = RuleVersion::Third;
+    (1..3).for_each(|member| ledger.apply_entry(member, Entry::Approve(id)).unwrap());
+    assert!(ledger.get_role(&key).is_some());
 }

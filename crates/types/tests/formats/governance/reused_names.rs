@@ -67,11 +67,9 @@ fn a_proposal_about_a_removed_member_does_not_apply_to_its_successor() {
         let (member, key) = (format_name(4), derive_key(2));
         ledger.pass_action(Action::RemoveValidator { member: member.clone() }).unwrap();
         ledger.registry.start_next_set();
-        let (governance_key, keys) = (derive_key(3).get_public_key(), ValidatorKeys::derive(&key));
-        let addresses = build_addresses();
-        ledger
-            .pass_action(Action::AddValidator { member, governance_key, keys, addresses })
-            .unwrap();
+        let keys = ValidatorKeys::derive(&key);
+        let addition = Action::new_addition(member, &derive_key(3), keys, build_addresses());
+        ledger.pass_action(addition).unwrap();
         ledger.submit_match(&key, Height(ledger.location.height.0 - 1)).unwrap();
         ledger.registry.start_next_set();
     });
