@@ -51,14 +51,14 @@ async def sign_registrations(signer: Signer, ledger_id: bytes, member: str, coun
 
 
 @pytest.mark.parametrize("has_genesis_key", [False, True])
-def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
+def test_a_member_replaces_its_key_below_and_at_the_limit(
     tmp_path: Path, *, has_genesis_key: bool
 ) -> None:
     with Devnet(tmp_path) as devnet:
         ledger_id = devnet.read_consortium().ledger_id
         paths = [devnet.get_key_path("governance-0"), *(tmp_path / f"{it}.key" for it in "123")]
 
-        def replace_key(index: int, expected_role: str, *, is_offline: bool = False) -> None:
+        def replace_key(index: int, *, is_offline: bool = False) -> None:
             devnet.run_command("keygen", paths[index])
             arguments = ["--key", paths[index - 1], "replace-key", paths[index], "--json"]
             if is_offline:
@@ -68,7 +68,7 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
                 # The outcome below is that of a resubmission.
                 devnet.run_command("governance", *arguments)
             outcome = json.loads(devnet.run_command("governance", *arguments))
-            options = ["--member", "member-0", "--role", expected_role]
+            options = ["--member", "member-0", "--role", "governance"]
             key = json.loads(devnet.run_command("prove-key", paths[index], *options))
             members = json.loads(devnet.run_command("governance", "list", "--json"))["members"]
             assert members[0]["governance_key"] == key["public_key"]
@@ -89,10 +89,10 @@ def test_a_member_replaces_its_key_with_a_client_proof_and_at_the_limit_without(
 
         key_index = 0 if has_genesis_key else 1
         if not has_genesis_key:
-            replace_key(1, "client")
+            replace_key(1)
         signer = Signer.read_key_file(paths[key_index])
         for start in range(key_index, REGISTRATION_LIMIT, BATCH_SIZE):
             count = min(BATCH_SIZE, REGISTRATION_LIMIT - start)
             submit_batch(asyncio.run(sign_registrations(signer, ledger_id, "member-0", count)))
-        replace_key(key_index + 1, "governance", is_offline=has_genesis_key)
-        replace_key(key_index + 2, "governance", is_offline=not has_genesis_key)
+        replace_key(key_index + 1, is_offline=has_genesis_key)
+        replace_key(key_index + 2, is_offline=not has_genesis_key)

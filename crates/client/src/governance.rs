@@ -76,7 +76,7 @@ impl Client {
             }
             outcome => return outcome,
         };
-        let key = self.get_identity().signer.get_public_key();
+        let key = self.get_reader().pool.identity.signer.get_public_key();
         let cancellation = match cancellation.filter(|it| it.get_key() == request.get_key()) {
             Some(cancellation) => cancellation,
             None if key == request.get_client() && is_member_entry(request) => {

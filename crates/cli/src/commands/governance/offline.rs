@@ -13,6 +13,8 @@ use super::{Arguments, Command, listing};
 use crate::output::{OutputFile, print_json, print_line};
 use crate::record::format_timestamp;
 
+const CANCELLATION_EXTENSION: &str = "cancellation";
+
 pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()> {
     let (consortium, key) = arguments.connection.credentials.read_credentials()?;
     let (ledger_id, public_key) = (consortium.get_ledger_id(), key.get_public_key());
@@ -42,8 +44,11 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
         Request::sign(*ledger_id, &key, &content)
     };
     let request = sign_entry(&entry)?;
-    let text = format_json(&[&request, &sign_entry(&GovernanceEntry::Cancel)?]);
-    OutputFile::create(path)?.write_content(text)?;
+    let cancellation_path = path.with_added_extension(CANCELLATION_EXTENSION);
+    let (file, cancellation_file) =
+        (OutputFile::create(path)?, OutputFile::create(&cancellation_path)?);
+    cancellation_file.write_content(format_json(&sign_entry(&GovernanceEntry::Cancel)?))?;
+    file.write_content(format_json(&request))?;
     if arguments.json {
         return print_json(&request);
     }
@@ -53,31 +58,34 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
     };
     let expiry = format_timestamp(expires_at);
     lines.push(format!(
-        "Signed, and not recorded. Pass {path:?} to `kiravale governance submit` before {expiry}"
+        "Signed, and not recorded. Pass {path:?} to `kiravale governance submit` before {expiry}, \
+         with {cancellation_path:?} beside it"
     ));
     print_line(lines.join("\n"))
 }
 
-/// Returns the entry and its cancellation. A file with both holds an array.
+/// Returns the entry at `path`, and its cancellation if that file exists.
 pub(super) fn read_signed_entry(
     path: &Path,
     ledger_id: &Digest,
 ) -> Result<(Request, Option<Request>)> {
-    let parse_requests = |text: &str| match text.trim_start().starts_with('[') {
-        true => parse_json::<[Request; 2]>(text).map(|[first, second]| (first, Some(second))),
-        false => parse_json(text).map(|request| (request, None)),
-    };
-    let (request, cancellation) = parse_text_file(path, parse_requests)?;
-    for request in std::iter::once(&request).chain(&cancellation) {
-        request.verify(ledger_id).with_context(|| format!("{path:?} is not valid"))?;
-        ensure!(request.get_kind() == EntryKind::Governance, "{path:?} is not a governance entry");
+    let request = read_request(path, ledger_id)?;
+    let cancellation_path = path.with_added_extension(CANCELLATION_EXTENSION);
+    if !cancellation_path.exists() {
+        return Ok((request, None));
     }
-    let is_cancellation = |it: &Request| {
-        it.get_key() == request.get_key() && it.get_payload() == GovernanceEntry::Cancel.encode()
-    };
+    let cancellation = read_request(&cancellation_path, ledger_id)?;
     ensure!(
-        cancellation.as_ref().is_none_or(is_cancellation),
-        "the second entry of {path:?} is not the cancellation of the first; sign it again with this release"
+        cancellation.get_key() == request.get_key()
+            && cancellation.get_payload() == GovernanceEntry::Cancel.encode(),
+        "{cancellation_path:?} is not the cancellation of {path:?}"
     );
-    Ok((request, cancellation))
+    Ok((request, Some(cancellation)))
+}
+
+fn read_request(path: &Path, ledger_id: &Digest) -> Result<Request> {
+    let request: Request = parse_text_file(path, parse_json)?;
+    request.verify(ledger_id).with_context(|| format!("{path:?} is not valid"))?;
+    ensure!(request.get_kind() == EntryKind::Governance, "{path:?} is not a governance entry");
+    Ok(request)
 }
