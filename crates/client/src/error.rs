@@ -45,8 +45,8 @@ pub enum Error {
     /// In ordered mode, an earlier record failed. This one can commit only if that record's id is
     /// recorded after all, so submit it again under the same id.
     #[error(
-        "an earlier request in the ordered sequence was not recorded; submit the failed records \
-         again in order, or call `skip_failed_records` to omit them"
+        "an earlier record of the ordered sequence has failed; submit the records of \
+         `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`"
     )]
     PredecessorFailed,
     /// The request was not sent.

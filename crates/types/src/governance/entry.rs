@@ -15,6 +15,7 @@ const VERSION: u8 = 1;
 
 /// The payload of an entry of kind [`crate::EntryKind::Governance`].
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "no collection holds entries")]
 pub enum GovernanceEntry {
     /// A member acts on its own keys or addresses, which takes effect at once, or opens a proposal
     /// with its own approval.
