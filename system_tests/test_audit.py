@@ -120,7 +120,7 @@ def test_a_single_audit_repeats_a_failed_cross_check_or_names_the_validator(
     devnet.inject_faults(3, false_history={"start": 0, "readers": [reader]})
     options = ["audit", "follow", "--once", "--validator=0", "--no-submit"]
     with edit_responses(devnet, {3: lambda *_: b""}) as genesis:
-        result = devnet.run_process(("kiravale", *options, genesis, "--timeout-s=15"), 0)
+        result = devnet.run_process(("kiravale", *options, genesis, "--timeout-s=15"), 7)
     assert "validator 3 was not cross-checked" in result.stderr
     assert re.fullmatch(r"(verified \d+ entries, root \w+\n)+", result.stdout)
     failures = iter([b""] * 20)

@@ -182,7 +182,8 @@ def test_a_single_audit_does_not_wait_for_one_slow_validator(
             client.submit(build_record(bytes(DOCUMENT_BYTES)), TIMEOUT_S)
         devnet.run_command(*command)
         gateway.validator_rates_bytes_s[3] = 6000
-        devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
+        with pytest.raises(subprocess.CalledProcessError, match="exit status 7"):
+            devnet.run_command(*command, "--timeout-s=15", "--genesis", gateway.genesis_path)
     assert "validator 3 was not cross-checked" in capfd.readouterr().err
 
 

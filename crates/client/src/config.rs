@@ -30,6 +30,10 @@ pub struct ClientConfig {
     /// How long a read is repeated while too few validators are available, as at a change of the
     /// validator set. A read that only the read budget delays is repeated without a limit.
     pub read_retry_period: Duration,
+    /// Whether an absence or a timeline may omit a certified entry, because the validators that answer
+    /// lag. Such reads need no quorum, and are up to two round trips faster. It is off by default
+    /// because a false absence can cause a second payment (`journal/linearizable-reads.md`).
+    pub allow_stale: bool,
     /// The most submissions without an outcome.
     pub max_pending_requests: usize,
     /// Opens the byte streams below TLS.
@@ -118,6 +122,7 @@ impl Default for ClientConfig {
             request_lifetime: Duration::from_secs(300),
             response_timeout: Duration::from_millis(1200),
             read_retry_period: Duration::from_secs(10),
+            allow_stale: false,
             max_pending_requests: 65_536,
             connector: Arc::new(TcpConnector),
             replica: None,

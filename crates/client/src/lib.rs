@@ -34,8 +34,10 @@ mod governance;
 #[cfg(test)]
 mod handshake_tests;
 mod hedged_calls;
+mod linearizable;
 mod members;
 mod ordering;
+mod outages;
 mod outcome;
 mod progress;
 mod read_retries;
@@ -60,6 +62,7 @@ pub use consortium::Consortium;
 pub use error::Error;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};
+pub use outages::OutageEvent;
 pub use outcome::Submission;
 pub use progress::{limit_stall, measure_received_bytes};
 pub use status::ValidatorStatus;

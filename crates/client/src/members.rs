@@ -8,7 +8,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use kiravale_proto::v1;
 use kiravale_types::encoding::decode;
 use kiravale_types::{
-    CommitCertificate, Entry, EntryKind, Height, PublicKey, Request, RequestId, RequestKey,
+    CommitCertificate, Entry, EntryKind, Height, PublicKey, Request, RequestId, RequestKey, Role,
 };
 
 use crate::governance::{build_stub, merge_lists};
@@ -20,8 +20,13 @@ use crate::{Client, Error, RequestOutcome, ValidatorClient};
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 
 impl Client {
-    /// Returns the member that holds or held `key`, or `None` if f + 1 validators know none.
+    /// Returns the member that holds or held `key`, or `None` if the ledger names none.
     pub async fn find_member(&self, key: PublicKey) -> Result<Option<String>, Error> {
+        self.get_reader().confirm_absence(|| self.find_known_member(key), Option::is_none).await
+    }
+
+    /// Returns `None` if f + 1 validators, which may lag, know no member of `key`.
+    async fn find_known_member(&self, key: PublicKey) -> Result<Option<String>, Error> {
         if let Some(member) = self.get_consortium().find_member(&key) {
             return Ok(Some(member));
         }
@@ -78,11 +83,33 @@ impl Client {
         Ok(self.get_consortium().attribute_certificate(certificate))
     }
 
+    /// Returns the records with `request_id` of this client's member or, if its key has no member as
+    /// an auditor's has none, of all members. They are in ledger order.
+    pub async fn find_request(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Vec<CommitCertificate>, Error> {
+        let client = self.get_reader().pool.identity.signer.get_public_key();
+        let record = self.get_outcome(RequestKey { client, request_id }).await?.into_certificate();
+        // Only a client key's look-up covers the other keys of its member.
+        let role = self.get_consortium().get_initial_role(&client);
+        if record.is_some() || matches!(role, Some(Role::Client { .. })) {
+            return Ok(Vec::from_iter(record));
+        }
+        match self.find_known_member(client).await? {
+            Some(name) => {
+                run_in_task(self.clone().search_member(name, request_id)).await.map(sort_records)
+            }
+            None => self.search_request_id(request_id).await,
+        }
+    }
+
     /// Returns the records of all members that have `request_id`, in ledger order.
     pub async fn search_request_id(
         &self,
         request_id: RequestId,
     ) -> Result<Vec<CommitCertificate>, Error> {
+        self.get_reader().confirm_head().await?;
         // Any of the f + 1 answers may reveal a later validator set, and with it further members.
         self.get_reader().read_within_one_set(|| self.search_known_members(request_id)).await
     }
@@ -103,16 +130,13 @@ impl Client {
             run_in_task(self.clone().search_member(name, request_id))
         })
         .await?;
-        let mut records = records.concat();
-        records.sort_by_key(|record| record.entry.position);
-        records.dedup_by_key(|record| record.entry.position);
-        Ok(records)
+        Ok(sort_records(records.concat()))
     }
 
     /// The signer of a record has a member, so a validator that knows none is behind or faulty.
     async fn fetch_signer(&self, key: PublicKey, kind: EntryKind) -> Result<(), Error> {
         if kind.is_system() {
-            return self.find_member(key).await.map(drop);
+            return self.find_known_member(key).await.map(drop);
         }
         let read = move |client: ValidatorClient| async move {
             let cause = format!("it knows no member of key {key}");
@@ -137,7 +161,8 @@ impl Client {
         };
         let clients = self.read_until_agreed(read, merge_lists).await?;
         let look_up = |client| {
-            self.get_outcome(RequestKey { client, request_id })
+            self.get_reader()
+                .get_outcome_at_confirmed_head(RequestKey { client, request_id })
                 .map_ok(RequestOutcome::into_certificate)
         };
         if clients.is_empty() || look_up(clients[0]).await?.is_none() {
@@ -189,6 +214,12 @@ impl ValidatorClient {
             .then_some(())
             .ok_or_else(|| Error::new_invalid_response(self.get_validator(), cause))
     }
+}
+
+fn sort_records(mut records: Vec<CommitCertificate>) -> Vec<CommitCertificate> {
+    records.sort_by_key(|record| record.entry.position);
+    records.dedup_by_key(|record| record.entry.position);
+    records
 }
 
 /// Returns the results of `read` for each of `inputs`, in any order.

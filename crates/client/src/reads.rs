@@ -10,10 +10,11 @@ use kiravale_types::{
 };
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::false_reads::report_omission;
 use crate::hedged_calls::HedgedCalls;
+use crate::linearizable::LatestHead;
 use crate::progress::record_budget_wait;
 use crate::tasks::run_in_task;
 use crate::validator_client::ConnectionPool;
@@ -24,7 +25,6 @@ const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
 /// A validator serves 128 streams per connection, so no kind of read occupies all.
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
-const MAX_LINEARIZABLE_READ_COUNT: usize = 48;
 
 /// A method that takes `&self` and waits for a permit must be called inside [`run_in_task`].
 pub(crate) struct Reader {
@@ -36,12 +36,9 @@ pub(crate) struct Reader {
     /// The f + 1 validators that reported the last absence, which are asked next. Their connections
     /// stay open, because f handshakes per expired request would saturate a client after an outage.
     absence_reporters: Mutex<Vec<ValidatorClient>>,
-    /// After a linearizable read, every validator, so that the next one needs no handshake.
-    quorum_clients: Mutex<Vec<ValidatorClient>>,
     /// The order of the others. It is random but fixed, so concurrent reads share connections.
     fallback_order: RandomState,
-    /// The height of the last linearizable read. No later read returns a lower head.
-    min_height: Mutex<Height>,
+    pub latest_head: LatestHead,
     /// No discovery of the validator set starts before this time.
     pub next_discovery_at: Mutex<Instant>,
     /// The index in `order_validators` after the one that answered the last probe. A probe locks it.
@@ -52,8 +49,6 @@ pub(crate) struct Reader {
     lookup_permits: Semaphore,
     /// Held while a read needs several validators, which may be unreachable.
     pub agreement_permits: Semaphore,
-    /// Without a quorum these are held until a timeout, while other reads still succeed.
-    linearizable_permits: Semaphore,
 }
 
 impl Client {
@@ -80,21 +75,15 @@ impl Reader {
                 .map(|_| pool.select_validator(Replica::INDEX)),
             preferred: Mutex::new(pool.get_home()),
             absence_reporters: Mutex::default(),
-            quorum_clients: Mutex::default(),
             fallback_order: RandomState::new(),
-            min_height: Mutex::default(),
+            latest_head: LatestHead::default(),
             next_discovery_at: Instant::now().into(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             next_probe_index: Default::default(),
             lookup_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             agreement_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
-            linearizable_permits: Semaphore::new(MAX_LINEARIZABLE_READ_COUNT),
             pool,
         }
-    }
-
-    pub fn get_min_height(&self) -> Height {
-        *self.min_height.lock()
     }
 
     /// Returns the first verified answer to `read`.
@@ -205,51 +194,6 @@ impl Reader {
         Err(self.choose_error(errors))
     }
 
-    /// Returns the highest head among the answers of q validators (T5).
-    pub async fn get_latest_head(self: &Arc<Self>) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        let reader = self.clone();
-        run_in_task(async move {
-            reader
-                .retry_with_permits(&reader.linearizable_permits, || reader.query_latest_heads())
-                .await
-        })
-        .await
-    }
-
-    async fn query_latest_heads(&self) -> Result<Option<Arc<CertifiedHead>>, Error> {
-        let committee = self.pool.identity.consortium.get_committee();
-        let clients: Vec<_> = committee
-            .iter_validators()
-            .map(|validator| self.pool.select_validator(validator))
-            .collect();
-        *self.quorum_clients.lock() = clients;
-        let read = |client: ValidatorClient| async move { client.get_latest_head().await };
-        let mut calls = HedgedCalls::new(&self.pool, committee.iter_validators().collect(), read);
-        calls.start_calls(committee.get_size());
-        let (mut heads, mut errors) = (Vec::new(), Vec::new());
-        while heads.len() < committee.get_quorum() {
-            let result = calls.receive_result(committee.get_quorum() - heads.len()).await;
-            match result.expect("at most f calls have failed").0 {
-                Ok(head) => heads.push(head),
-                Err(error) => errors.push(error),
-            }
-            if errors.len() > committee.get_fault_limit() {
-                // Failed handshakes precede the responses that reveal a later set or refuse the key.
-                let collect_errors = async {
-                    while let Some((result, _)) = calls.receive_result(1).await {
-                        errors.extend(result.err());
-                    }
-                };
-                let _ = timeout(self.pool.identity.config.response_timeout, collect_errors).await;
-                return Err(self.choose_error(errors));
-            }
-        }
-        let head = heads.into_iter().flatten().max_by_key(|head| head.header.height);
-        let mut min_height = self.min_height.lock();
-        *min_height = get_height(&head).max(*min_height);
-        Ok(head)
-    }
-
     /// Repeats `read` at one validator until `get_head_height` of its result is at least that of
     /// the last linearizable read.
     pub async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
@@ -277,7 +221,10 @@ impl Reader {
         run_in_task(async move {
             let query = |client: ValidatorClient| async move { client.query_entry(position).await };
             let read = |client| reader.read_at_min_height(client, query, get_outcome_height);
-            Ok(reader.read_until_proven(read, is_committed).await?.into_certificate())
+            let look_up = || async {
+                Ok(reader.read_until_proven(read, is_committed).await?.into_certificate())
+            };
+            reader.confirm_absence(look_up, Option::is_none).await
         })
         .await
     }
@@ -304,7 +251,8 @@ impl Reader {
             let read =
                 |client| reader.read_at_min_height(client, query, |it| get_height(&it.0.head));
             let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
-            reader.retry_until_proven(&reader.read_permits, first, read, is_proven).await
+            let read = || reader.retry_until_proven(&reader.read_permits, first, read, is_proven);
+            reader.confirm_absence(read, |it| !is_proven(it)).await
         })
         .await
     }
@@ -317,13 +265,23 @@ impl Reader {
         expires_at: Option<Timestamp>,
     ) -> Result<RequestOutcome, Error> {
         let reader = self.clone();
-        run_in_task(async move { reader.query_outcome(key, expires_at).await }).await
+        run_in_task(async move { reader.query_outcome(key, expires_at, false).await }).await
+    }
+
+    /// Looks up `key` for a caller that has just called [`Self::confirm_head`].
+    pub async fn get_outcome_at_confirmed_head(
+        self: &Arc<Self>,
+        key: RequestKey,
+    ) -> Result<RequestOutcome, Error> {
+        let reader = self.clone();
+        run_in_task(async move { reader.query_outcome(key, None, true).await }).await
     }
 
     async fn query_outcome(
-        &self,
+        self: &Arc<Self>,
         key: RequestKey,
         expires_at: Option<Timestamp>,
+        is_head_confirmed: bool,
     ) -> Result<RequestOutcome, Error> {
         let claims = &Mutex::new(Vec::new());
         let query = |client: ValidatorClient| async move {
@@ -343,7 +301,11 @@ impl Reader {
         let outcome = match expires_at {
             // The callers schedule the retries, because no head may be late enough for a long time.
             Some(_) => self.call_until_proven(read, is_committed).await?,
-            None => self.retry_until_proven(&self.lookup_permits, None, read, is_committed).await?,
+            None => {
+                let look_up =
+                    || self.retry_until_proven(&self.lookup_permits, None, read, is_committed);
+                self.confirm_absence(look_up, |it| !is_head_confirmed && !is_committed(it)).await?
+            }
         };
         if let RequestOutcome::Committed(certificate) = &outcome {
             let claims = std::mem::take(&mut *claims.lock());

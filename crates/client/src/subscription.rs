@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
 use kiravale_types::governance::Registry;
 use kiravale_types::receipt::SearchQuery;
@@ -55,12 +55,17 @@ impl Client {
         start: Position,
         filter: SubscriptionFilter,
     ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
-        let opening =
-            Subscription::open(self.get_reader().clone(), start, filter).map_ok(|subscription| {
-                stream::try_unfold(subscription, |mut subscription| async move {
-                    Ok(Some((subscription.receive_update().await?, subscription)))
-                })
-            });
+        let reader = self.get_reader().clone();
+        let opening = async move {
+            // An unknown member may be a new one.
+            let open = || Subscription::open(reader.clone(), start, filter.clone()).map(Ok);
+            reader.confirm_absence(open, |it| matches!(it, Err(Error::Filter(_)))).await?
+        };
+        let opening = opening.map_ok(|subscription| {
+            stream::try_unfold(subscription, |mut subscription| async move {
+                Ok(Some((subscription.receive_update().await?, subscription)))
+            })
+        });
         opening.try_flatten_stream().boxed()
     }
 }

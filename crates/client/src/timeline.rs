@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::MAX_TIMELINE_ENTRY_COUNT;
 use kiravale_types::limits::MAX_TRADE_ID_BYTES;
 use kiravale_types::receipt::SearchQuery;
@@ -55,8 +55,8 @@ struct Page {
 }
 
 impl Client {
-    /// Returns every entry of `trade_id` in a prefix of the ledger that is at least as long as that
-    /// of one honest validator. Up to f validators cannot omit an entry.
+    /// Returns every entry of `trade_id` that was certified before the call or, with `allow_stale`,
+    /// that one honest validator has. Up to f validators cannot omit an entry.
     pub async fn get_timeline(&self, trade_id: &str) -> Result<Timeline, Error> {
         let append_page = async |mut timeline: Timeline, page: Timeline| {
             timeline.entries.extend(page.entries);
@@ -75,11 +75,7 @@ impl Client {
             return stream::iter([Err(RequestError::TradeIdTooLong(trade_id.len()).into())])
                 .boxed();
         }
-        self.get_reader().clone().search_ledger(
-            SearchQuery::Trade(trade_id.to_owned()),
-            start,
-            None,
-        )
+        self.get_reader().clone().search_latest(SearchQuery::Trade(trade_id.to_owned()), start)
     }
 
     /// Like [`Client::read_timeline`], for the governance entries and validator-set changes.
@@ -87,7 +83,7 @@ impl Client {
         &self,
         start: Position,
     ) -> BoxStream<'static, Result<Timeline, Error>> {
-        self.get_reader().clone().search_ledger(SearchQuery::Governance, start, None)
+        self.get_reader().clone().search_latest(SearchQuery::Governance, start)
     }
 }
 
@@ -105,6 +101,19 @@ impl ValidatorClient {
 }
 
 impl Reader {
+    /// Like [`Self::search_ledger`], after [`Self::confirm_head`].
+    fn search_latest(
+        self: Arc<Self>,
+        query: SearchQuery,
+        start: Position,
+    ) -> BoxStream<'static, Result<Timeline, Error>> {
+        let opening = async move {
+            self.confirm_head().await?;
+            Ok(self.search_ledger(query, start, None))
+        };
+        opening.try_flatten_stream().boxed()
+    }
+
     /// Streams the pages of `query` from `start` to `end`. The default `end` is that of the newest
     /// head known after the first page, which f + 1 validators have answered.
     pub(crate) fn search_ledger(

@@ -13,6 +13,7 @@ use kiravale_types::{
 use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
+use super::freshness::FreshnessArguments;
 use crate::signals::StopSignals;
 
 #[derive(clap::Args)]
@@ -77,6 +78,19 @@ impl CredentialArguments {
 impl ConnectionArguments {
     /// Reads the files. The client connects at its first call.
     pub fn open_connection(&self) -> Result<Connection> {
+        self.open_configured_connection(ClientConfig::default())
+    }
+
+    /// Like [`Self::open_connection`], for a command that takes `--allow-stale`.
+    pub(super) fn open_read_connection(
+        &self,
+        freshness: &FreshnessArguments,
+    ) -> Result<Connection> {
+        let allow_stale = freshness.allow_stale;
+        self.open_configured_connection(ClientConfig { allow_stale, ..ClientConfig::default() })
+    }
+
+    fn open_configured_connection(&self, config: ClientConfig) -> Result<Connection> {
         let (consortium, key) = self.credentials.read_credentials()?;
         let validator = self.validator.map(ValidatorIndex);
         if let Some(index) = self.validator {
@@ -85,7 +99,7 @@ impl ConnectionArguments {
         let public_key = key.get_public_key();
         let replica = self.replica.clone().zip(self.replica_key);
         let replica = replica.map(|(address, public_key)| Replica { address, public_key });
-        let mut config = ClientConfig { home: validator, replica, ..ClientConfig::default() };
+        let mut config = ClientConfig { home: validator, replica, ..config };
         config.request_lifetime = self.credentials.extend_lifetime(config.request_lifetime);
         let timeout = Duration::from_secs(self.timeout_s);
         // A read that fails before the timeout reports its cause.

@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_client::{RequestOutcome, ValidatorClient};
-use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey};
+use kiravale_client::{Error, RequestOutcome, ValidatorClient};
+use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey, Role};
 
 use super::connection::Connection;
+use super::freshness::FreshnessArguments;
 use super::stored_history::{Selection, SourceArguments};
 use crate::record::RecordArguments;
 
@@ -19,12 +20,11 @@ pub struct Arguments {
     /// The id of the request
     #[arg(long, group = "selector", value_name = "UUID")]
     request_id: Option<RequestId>,
-    /// A client key of the member that signed the request [default: that of --key; with --from, any]
+    /// A client key of the member that signed the request [default: the member of --key; for an auditor or with --from, any]
     #[arg(long, conflicts_with = "position", value_name = "HEX")]
     client: Option<PublicKey>,
-    /// Find the entry if it was certified before this command began. It needs a quorum
-    #[arg(long, conflicts_with = "validator")]
-    linearizable: bool,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
     #[command(flatten)]
     source: SourceArguments,
     #[command(flatten)]
@@ -35,19 +35,15 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
     if let Some(path) = &arguments.source.from {
         return get_stored_record(arguments, path);
     }
-    let connection = arguments.source.connection.open_connection()?;
+    let connection = arguments.source.connection.open_read_connection(&arguments.freshness)?;
     let output = arguments.record.open_output()?;
-    if arguments.linearizable {
-        connection.wait_for_response(connection.client.get_latest_head()).await??;
-    }
     let certificate = match (arguments.position, arguments.request_id) {
         (Some(position), _) => {
             connection.wait_for_response(get_by_position(&connection, Position(position))).await??
         }
         (None, Some(request_id)) => {
-            let client = arguments.client.unwrap_or(connection.public_key);
-            let key = RequestKey { client, request_id };
-            connection.wait_for_response(get_by_request_key(&connection, key)).await??
+            let lookup = get_by_request_id(&connection, request_id, arguments.client);
+            connection.wait_for_response(lookup).await??
         }
         (None, None) => unreachable!("the selector group is required"),
     };
@@ -76,17 +72,11 @@ fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
         records.retain(|record| Some(record.entry.position) == position);
     }
     let (start, end) = (selection.positions.start, selection.positions.end);
-    match &records[..] {
-        [record] => output.write_record(record, &selection.consortium),
-        [] => bail!(
-            "found no such entry in {path:?}, which has {} entries from position {start}",
-            end - start
-        ),
-        _ => {
-            let positions: Vec<_> = records.iter().map(|record| record.entry.position.0).collect();
-            bail!("the id is at the positions {positions:?}; pass --client or --position")
-        }
-    }
+    let record = select_record(records)?.with_context(|| {
+        let count = end - start;
+        format!("found no such entry in {path:?}, which has {count} entries from position {start}")
+    })?;
+    output.write_record(&record, &selection.consortium)
 }
 
 pub(super) async fn get_by_position(
@@ -103,22 +93,65 @@ pub(super) async fn get_by_position(
     certificate?.with_context(|| format!("found no entry at position {position}"))
 }
 
-async fn get_by_request_key(connection: &Connection, key: RequestKey) -> Result<CommitCertificate> {
-    let outcome = match connection.validator {
+async fn get_by_request_id(
+    connection: &Connection,
+    request_id: RequestId,
+    client: Option<PublicKey>,
+) -> Result<CommitCertificate> {
+    let key = RequestKey { client: client.unwrap_or(connection.public_key), request_id };
+    let absent_at_head = match query_outcome(connection, key).await? {
+        RequestOutcome::Committed(certificate) => return Ok(certificate),
+        RequestOutcome::Absent(head) => head,
+    };
+    let mut scope = format!("of client {}", key.client);
+    let role =
+        connection.get_consortium().get_committee().get_genesis_registry().get_role(&key.client);
+    if client.is_none() && !matches!(role, Some(Role::Client { .. })) {
+        let member = find_own_member(connection).await?;
+        if connection.validator.is_some() {
+            ensure!(member.is_some(), "--key belongs to no member, so --validator needs --client");
+        } else if let Some(record) =
+            select_record(connection.client.find_request(request_id).await?)?
+        {
+            return Ok(record);
+        } else {
+            scope = member.map_or("of any member".to_owned(), |name| format!("of member {name:?}"));
+        }
+    }
+    bail!(
+        "found no request {request_id} {scope} among the first {} entries; this does not prove \
+         that the request will never commit",
+        absent_at_head.map_or(0, |head| head.header.entry_count)
+    )
+}
+
+/// Fails if `records`, which have one request id, are several.
+fn select_record(mut records: Vec<CommitCertificate>) -> Result<Option<CommitCertificate>> {
+    let positions: Vec<_> = records.iter().map(|record| record.entry.position.0).collect();
+    ensure!(
+        records.len() <= 1,
+        "the id is at the positions {positions:?}; pass --client or --position"
+    );
+    Ok(records.pop())
+}
+
+async fn find_own_member(connection: &Connection) -> Result<Option<String>, Error> {
+    let key = connection.public_key;
+    match connection.validator {
+        Some(validator) => {
+            let read = |client: ValidatorClient| async move { client.find_member(key).await };
+            connection.client.read_from_validator(validator, read).await
+        }
+        None => connection.client.find_member(key).await,
+    }
+}
+
+async fn query_outcome(connection: &Connection, key: RequestKey) -> Result<RequestOutcome, Error> {
+    match connection.validator {
         Some(validator) => {
             let read = |client: ValidatorClient| async move { client.get_outcome(key).await };
             connection.client.read_from_validator(validator, read).await
         }
         None => connection.client.get_outcome(key).await,
-    };
-    match outcome? {
-        RequestOutcome::Committed(certificate) => Ok(certificate),
-        RequestOutcome::Absent(head) => bail!(
-            "found no request {} of client {} among the first {} entries; this \
-             does not prove that the request will never commit",
-            key.request_id,
-            key.client,
-            head.map_or(0, |head| head.header.entry_count)
-        ),
     }
 }

@@ -12,6 +12,7 @@ pub mod devnet;
 pub mod doctor;
 pub mod evidence;
 pub mod export;
+mod freshness;
 pub mod genesis;
 pub mod get;
 pub mod governance;

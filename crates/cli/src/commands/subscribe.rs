@@ -1,5 +1,6 @@
 //! `kiravale subscribe`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -9,6 +10,7 @@ use kiravale_client::{Error, SubscriptionFilter};
 use kiravale_types::{Entry, EntryKind, Position};
 
 use super::connection::ConnectionArguments;
+use super::freshness::report_outages;
 use crate::output::print_json_lines;
 use crate::signals::StopSignals;
 
@@ -59,9 +61,10 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
         }
         Ok(())
     };
-    let mut signals = StopSignals::install()?;
+    let (mut signals, has_outage) = (StopSignals::install()?, Cell::default());
     tokio::select! {
         result = print_updates => result,
+        never = report_outages(&connection.client, &has_outage) => match never {},
         _ = signals.receive_signal() => Ok(()),
     }
 }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use kiravale_types::{CommitCertificate, Entry, Position, check_trade_id};
 
+use super::freshness::FreshnessArguments;
 use super::stored_history::{Selection, SourceArguments};
 use crate::output::{escape_text, print_json_lines, print_line};
 use crate::record::{UNPROVEN_MEMBER, format_kind, format_timestamp};
@@ -15,9 +16,8 @@ pub struct Arguments {
     /// Skip the entries before this position
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     start_position: u64,
-    /// Include everything that was certified before this command began. It needs a quorum
-    #[arg(long)]
-    linearizable: bool,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
     /// Print one commit certificate per line
     #[arg(long)]
     json: bool,
@@ -58,10 +58,7 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
             }
         }
     } else {
-        let connection = arguments.source.connection.open_connection()?;
-        if arguments.linearizable {
-            connection.limit_wait(connection.client.get_latest_head()).await??;
-        }
+        let connection = arguments.source.connection.open_read_connection(&arguments.freshness)?;
         let mut pages = connection.client.read_timeline(&arguments.trade_id, start);
         while let Some(page) = connection.limit_wait(pages.try_next()).await?? {
             // The empty page of a `start` beyond the ledger ends at `start`.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::{env, fs};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use kiravale_client::record_file::FileId;
 use kiravale_client::{
     Client, ClientConfig, Consortium, Record, SubscriptionFilter, ValidatorClient,
@@ -100,6 +100,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "fetch_members" => client.fetch_members([entry]).await?,
         "attribute_certificate" => _ = client.attribute_certificate(certificate.clone()).await?,
         "search_request_id" => assert_eq!(client.search_request_id(request_ids[0]).await?.len(), 1),
+        "find_request" => assert_eq!(client.find_request(request_ids[0]).await?.len(), 1),
+        "watch_outages" => {
+            let (mut events, period) = (client.watch_outages(), std::time::Duration::from_secs(27));
+            assert_eq!(tokio::time::timeout(period, events.next()).await.ok(), None);
+        }
         "update_validator_set" => {
             client.update_validator_set().await;
             assert_eq!(client.get_consortium().get_set_number(), 1);

@@ -47,6 +47,8 @@ impl EvidenceArguments {
             undecided: Mutex::default(),
         });
         let client = connection.create_client(ClientConfig {
+            // An audit compares what each validator has, and sets its end by a linearizable read.
+            allow_stale: true,
             submits_evidence: !self.no_submit,
             read_observer: Some(files.clone()),
             ..connection.config.clone()

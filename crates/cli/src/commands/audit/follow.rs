@@ -1,5 +1,7 @@
 //! `kiravale audit follow`.
 
+use std::cell::Cell;
+use std::fmt;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,6 +21,7 @@ use super::evidence_files::{EvidenceArguments, EvidenceFiles};
 use super::find_member_index;
 use super::pacing::{CROSS_CHECK_INTERVAL, Pacing};
 use crate::commands::connection::{Connection, ConnectionArguments};
+use crate::commands::freshness::report_outages;
 use crate::output::{OutputFile, escape_text, print_line};
 use crate::signals::StopSignals;
 
@@ -57,6 +60,14 @@ struct AuditState {
     tree_root: Option<Digest>,
 }
 
+/// The audit has found no fault, but could not check everything.
+#[derive(Debug)]
+pub enum IncompleteAudit {
+    /// The number of validators that were not cross-checked.
+    UncheckedValidators(usize),
+    StoppedInOutage,
+}
+
 enum CrossCheck {
     Complete,
     /// The validator has failed, refused or lagged, which proves nothing. The value is the cause.
@@ -67,7 +78,15 @@ pub async fn follow_ledger(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_connection()?;
     let (client, evidence) = arguments.evidence.create_client(&connection)?;
     let result = verify_ledger(arguments, &connection, &client, &evidence).await;
-    result.and(evidence.check_responses(&client).await)
+    merge_results(result, evidence.check_responses(&client).await)
+}
+
+/// Returns the first error, but an [`IncompleteAudit`] only if there is no other.
+fn merge_results(first: Result<()>, second: Result<()>) -> Result<()> {
+    match &first {
+        Err(error) if error.is::<IncompleteAudit>() => second.and(first),
+        _ => first.and(second),
+    }
 }
 
 async fn verify_ledger(
@@ -119,9 +138,9 @@ async fn verify_ledger(
         let retry_period = connection.config.read_retry_period.max(CROSS_CHECK_INTERVAL);
         let (result, head_result) =
             tokio::join!(complete_cross_checks(client, get_state(), retry_period), check_head());
-        result.and(head_result)
+        merge_results(result, head_result)
     };
-    let mut reported = initial;
+    let (mut reported, has_outage) = (initial, Cell::default());
     let result = tokio::select! {
         result = verify_entries => result,
         // On a slow link their responses would delay those of `complete_cross_checks` beyond its timeout.
@@ -131,8 +150,10 @@ async fn verify_ledger(
             let current = *state.borrow();
             if std::mem::replace(&mut reported, current) == current { Ok(()) } else { current.report(arguments) }
         }) => result,
+        never = report_outages(client, &has_outage), if !arguments.once => match never {},
         name = signals.receive_signal() => match arguments.once {
             true => Err(anyhow!("interrupted by {name}")),
+            false if has_outage.get() => Err(IncompleteAudit::StoppedInOutage.into()),
             false => Ok(()),
         },
     };
@@ -142,6 +163,24 @@ async fn verify_ledger(
     }
     result
 }
+
+impl IncompleteAudit {
+    pub const EXIT_CODE: u8 = 7;
+}
+
+impl fmt::Display for IncompleteAudit {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the audit found no fault, but is incomplete: ")?;
+        match self {
+            Self::UncheckedValidators(count) => {
+                write!(formatter, "it lacks the cross-checks of {count} of the validators")
+            }
+            Self::StoppedInOutage => write!(formatter, "it was stopped while no quorum answered"),
+        }
+    }
+}
+
+impl std::error::Error for IncompleteAudit {}
 
 impl AuditState {
     fn load(arguments: &Arguments, ledger_id: &Digest) -> Result<Self> {
@@ -237,8 +276,9 @@ async fn cross_check_all(client: &Client, state: AuditState, mut pacing: Pacing)
     Ok(pacing)
 }
 
-/// Repeats each validator's cross-check until it is complete, and names on standard error those for
-/// which it is not after `retry_period`. A response that is still arriving extends that time, for
+/// Repeats each validator's cross-check until it is complete, and fails after it has named on
+/// standard error those for which it is not after `retry_period`.
+/// A response that is still arriving extends that time, for
 /// the last f validators only by [`STRAGGLER_TIMEOUT_FACTOR`].
 async fn complete_cross_checks(
     client: &Client,
@@ -277,15 +317,18 @@ async fn complete_cross_checks(
         }
         pending_count.send_modify(|count| *count -= 1);
         let cause = match last_outcome.transpose()? {
-            Some(CrossCheck::Complete) => return Ok(()),
+            Some(CrossCheck::Complete) => return Ok(0),
             Some(CrossCheck::Incomplete(cause)) => cause,
             None => format!("timeout after {:.0?}", started_at.elapsed()),
         };
         let detail = escape_text(&format!("{member}: {cause}"));
         let _ = writeln!(io::stderr(), "validator {validator} was not cross-checked ({detail})");
-        Ok(())
+        Ok(1)
     });
-    join_all(checks).await.into_iter().collect()
+    match join_all(checks).await.into_iter().sum::<Result<usize>>()? {
+        0 => Ok(()),
+        unchecked_count => Err(IncompleteAudit::UncheckedValidators(unchecked_count).into()),
+    }
 }
 
 /// If the index of `member` changes during the cross-check, another validator may have answered it.

@@ -11,6 +11,8 @@ use anyhow::Result;
 use kiravale_client::Client;
 use kiravale_types::ValidatorIndex;
 
+pub use self::follow::IncompleteAudit;
+
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Verify the ledger as it grows, cross-check the validators, and submit any evidence

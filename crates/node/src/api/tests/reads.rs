@@ -1,5 +1,7 @@
 //! Reads from honest validators.
 
+mod linearizable;
+
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::{ClientConfig, Error, Record, RequestOutcome};
