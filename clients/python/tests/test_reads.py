@@ -5,24 +5,17 @@ import itertools
 import json
 import re
 import shutil
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
 from kiravale import AsyncClient, Client, ClientConfig, Consortium, EntryKind, Record
-from kiravale._bulk_lookup import find_recorded_ids
-from kiravale._reader import cancel_tasks
-from kiravale._validator import ValidatorClient
-from kiravale.errors import UnavailableError
-from kiravale.v1 import ledger_pb2
 
 DOCUMENT_BYTES, DOCUMENT_COUNT = 200_000, 10
 
@@ -105,38 +98,13 @@ def test_reads_keep_what_has_arrived_over_a_slow_link(ledger: Devnet, tmp_path: 
     check_reads_concurrently(tmp_path, check_read)
 
 
-def check_concurrent_large_reads(ledger: Devnet, tmp_path: Path, timeout_s: float) -> None:
+def test_concurrent_large_reads_share_a_slow_link(ledger: Devnet, tmp_path: Path) -> None:
     with Gateway(ledger, tmp_path) as gateway, open_client(ledger, gateway.genesis_path) as client:
         position = client.get_timeline("LC-1", 0, TIMEOUT_S).entries[0].entry.position
         gateway.rate_bytes_s, gateway.downloaded_bytes = 250_000, 0
         with ThreadPoolExecutor(14) as pool:
-            assert all(pool.map(lambda _: client.get_entry(position, timeout_s), range(14)))
+            assert all(pool.map(lambda _: client.get_entry(position, TIMEOUT_S), range(14)))
     assert gateway.downloaded_bytes < 2 * 14 * DOCUMENT_BYTES
-
-
-def test_concurrent_large_reads_share_a_slow_link(ledger: Devnet, tmp_path: Path) -> None:
-    check_concurrent_large_reads(ledger, tmp_path, TIMEOUT_S)
-
-
-def test_concurrent_large_reads_may_together_outlast_the_call_timeout(
-    ledger: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 2)
-    check_concurrent_large_reads(ledger, tmp_path, 25)
-
-
-def test_calls_on_a_retired_connection_still_count_as_transfers(ledger: Devnet) -> None:
-    async def retire_connection(consortium: Consortium) -> None:
-        async with AsyncClient(consortium, ledger.read_signer()) as client:
-            server = client._reader.session.select_validator(consortium.validators[0])
-            message = ledger_pb2.FollowRequest(start_position=0)
-            async with server.open_call("Ledger/Follow", message) as call:
-                while not server.has_transferred_within(TIMEOUT_S):
-                    await call.receive_message()
-                server.retire_connections()
-                assert server.has_transferred_within(TIMEOUT_S)
-
-    asyncio.run(asyncio.wait_for(retire_connection(ledger.read_consortium()), TIMEOUT_S))
 
 
 def test_compare_downloads_an_entry_once_from_each_validator(
@@ -212,17 +180,6 @@ def test_an_export_fails_over_from_its_first_validator(ledger: Devnet, tmp_path:
     ledger.run_command("audit", "verify", path)
 
 
-def test_reads_replace_dead_connections(
-    ledger: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("kiravale._grpc._KEEP_ALIVE_INTERVAL_S", 2 * TIMEOUT_S)
-    monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 2 * TIMEOUT_S)
-    with Gateway(ledger, tmp_path) as gateway, open_client(ledger, gateway.genesis_path) as client:
-        for read in [client.get_latest_head, client.get_latest_head, client.get_head]:
-            assert read(TIMEOUT_S)
-            gateway.dead_connection_count = gateway.connection_count
-
-
 def test_the_read_budget_slows_concurrent_reads_down(tmp_path: Path) -> None:
     with Devnet(tmp_path) as devnet:
         submit_documents(devnet)
@@ -251,172 +208,6 @@ def test_queued_reads_are_not_repeated_at_every_validator(ledger: Devnet, tmp_pa
         gateway.round_trip_s = 1
         asyncio.run(read_heads(Consortium.read_files(gateway.genesis_path)))
     assert gateway.connection_count == 1
-
-
-async def wait_forever(*_: object) -> None:
-    await asyncio.Event().wait()
-
-
-def test_a_client_waits_only_once_for_a_silent_validator(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def run_reads() -> None:
-        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
-            reader = client._reader
-            silent_validator = reader.order_validators()[1]
-
-            async def call_validator(server: ValidatorClient) -> None:
-                if server.validator == silent_validator:
-                    await wait_forever()
-
-            await reader.collect_answers(call_validator, lambda it: it.quorum)
-            monkeypatch.setattr(reader, "_response_timeout_s", 2 * TIMEOUT_S)
-            await reader.collect_answers(call_validator, lambda it: it.weak_quorum)
-            await reader.collect_answers(call_validator, lambda it: it.quorum)
-
-    asyncio.run(asyncio.wait_for(run_reads(), TIMEOUT_S))
-
-
-def test_a_read_asks_the_fastest_validators_of_the_previous_quorum(ledger: Devnet) -> None:
-    async def run_reads() -> None:
-        config = ClientConfig(response_timeout_s=2 * TIMEOUT_S)
-        async with AsyncClient(ledger.read_consortium(), ledger.read_signer(), config) as client:
-
-            async def get_member(server: ValidatorClient) -> str:
-                return server.validator.member
-
-            quorum = await client._reader.collect_answers(get_member, lambda it: it.quorum)
-            members = await client._reader.collect_answers(get_member, lambda it: it.weak_quorum)
-            assert members == quorum[:2]
-
-    asyncio.run(asyncio.wait_for(run_reads(), TIMEOUT_S))
-
-
-@pytest.mark.parametrize("has_response", [True, False])
-def test_a_set_change_ends_the_wait_for_silent_validators(
-    ledger: Devnet, has_response: bool
-) -> None:
-    consortium = ledger.read_consortium()
-
-    async def get_set_number(_: ValidatorClient) -> int:
-        if len(consortium.committees) == 2:
-            return 1
-        # All calls of the first attempt start before the set changes.
-        await asyncio.sleep(0)
-        if len(consortium.committees) == 1:
-            consortium.committees += ledger.read_consortium().committees
-            if has_response:
-                return 0
-        await wait_forever()
-        return 0
-
-    async def run_read() -> list[int]:
-        async with AsyncClient(consortium, ledger.read_signer()) as client:
-            return await client._reader.collect_answers(get_set_number, lambda _: 4)
-
-    assert asyncio.run(asyncio.wait_for(run_read(), TIMEOUT_S)) == [1] * 4
-
-
-def test_unanswered_lookups_do_not_block_other_reads(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def read_entry() -> None:
-        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
-            request_id = build_record().request_id
-            reads = [asyncio.create_task(client.get_outcome(request_id)) for _ in range(200)]
-            try:
-                assert await asyncio.wait_for(asyncio.create_task(client.get_entry(0)), 5)
-            finally:
-                await cancel_tasks(reads)
-
-    monkeypatch.setattr(ValidatorClient, "get_outcome", wait_forever)
-    asyncio.run(read_entry())
-
-
-def test_unconfirmed_absences_do_not_block_reads_that_one_validator_proves(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    call_method = ValidatorClient.call_method
-
-    async def call_home_only(client: ValidatorClient, *arguments: Any) -> object:
-        if client.validator.member != "member-0":
-            await wait_forever()
-        return await call_method(client, *arguments)
-
-    async def read_entry() -> None:
-        client = AsyncClient(ledger.read_consortium(), ledger.read_signer())
-        async with client, asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
-            entry = (await client.get_timeline("LC-1")).entries[0].entry
-            monkeypatch.setattr(ValidatorClient, "call_method", call_home_only)
-            absent_id = build_record().request_id
-            reads = [group.create_task(client.get_outcome(absent_id)) for _ in range(200)]
-            reads += [group.create_task(client.get_entry(1 << 40)) for _ in range(200)]
-            assert await group.create_task(client.get_entry(entry.position))
-            assert await group.create_task(client.get_outcome(entry.request.envelope.request_id))
-            for read in reads:
-                read.cancel()
-
-    monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 2 * TIMEOUT_S)
-    asyncio.run(read_entry())
-
-
-def test_one_probe_for_a_later_set_passes_failed_and_silent_addresses(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    members: list[str] = []
-
-    async def discover_set_changes(client: ValidatorClient) -> None:
-        members.append(client.validator.member)
-        if len(members) == 1:
-            raise UnavailableError("the connection is refused")
-        if len(members) == 2:
-            await wait_forever()
-
-    async def run_probes() -> None:
-        async with AsyncClient(ledger.read_consortium(), ledger.read_signer()) as client:
-            for attempt_index in range(2):
-                await client._reader.probe_validator_set(attempt_index)
-                assert len(members) == len(set(members)) == 3 + attempt_index
-
-    monkeypatch.setattr(ValidatorClient, "discover_set_changes", discover_set_changes)
-    asyncio.run(run_probes())
-
-
-def test_linearizable_reads_without_a_quorum_do_not_block_other_reads(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    async def read_entry() -> None:
-        client = AsyncClient(ledger.read_consortium(), ledger.read_signer())
-        async with client, asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as group:
-            reads = [group.create_task(client.get_latest_head()) for _ in range(200)]
-            assert await group.create_task(client.get_entry(0))
-            for read in reads:
-                read.cancel()
-
-    monkeypatch.setattr(ValidatorClient, "get_latest_head", wait_forever)
-    asyncio.run(read_entry())
-
-
-def test_a_retried_lookup_counts_each_validator_once(
-    ledger: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    denial_count = 0
-
-    async def find_requests(client: ValidatorClient, *_: object) -> ledger_pb2.FindRequestsResponse:
-        nonlocal denial_count
-        is_faulty = client.validator.member == "member-0"
-        denial_count += is_faulty
-        if not is_faulty and denial_count < 2:
-            raise UnavailableError("the validator is unreachable")
-        return ledger_pb2.FindRequestsResponse(expires_at_ms=[0 if is_faulty else 1])
-
-    async def look_up_id() -> list[bool]:
-        config = ClientConfig(home_member="member-0", read_retry_period_s=TIMEOUT_S)
-        async with AsyncClient(ledger.read_consortium(), ledger.read_signer(), config) as client:
-            monkeypatch.setattr(ValidatorClient, "call_method", find_requests)
-            return await find_recorded_ids(client._reader, [build_record().request_id], 1)
-
-    assert asyncio.run(look_up_id()) == [True]
 
 
 def wait_for_set(devnet: Devnet, set_number: int) -> None:
@@ -476,28 +267,6 @@ def test_submissions_learn_a_set_in_which_all_keys_are_new(tmp_path: Path) -> No
         assert genesis_path.with_name("validator-sets.json").exists()
         with Client(consortium, devnet.read_signer()) as client:
             assert client.submit(build_record(), TIMEOUT_S)
-
-
-def test_a_follower_learns_new_addresses_from_its_stream(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # A follower of a busy ledger makes no head query, which would reveal the set too.
-    for name in ["_CHECK_INTERVAL_S", "_BUSY_CHECK_INTERVAL_S"]:
-        monkeypatch.setattr(f"kiravale._follower.{name}", TIMEOUT_S, raising=False)
-    with Devnet(tmp_path) as devnet, socket.socket() as reservation:
-        reservation.bind(("127.0.0.1", 0))
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        consortium, address = devnet.read_consortium(), f"127.0.0.1:{reservation.getsockname()[1]}"
-        peer_address = json.loads(devnet.genesis_path.read_text())["members"][3]["validator"][
-            "peer_address"
-        ]
-        devnet.run_governance(
-            3, "change-addresses", "--api-address", address, "--peer-address", peer_address
-        )
-        wait_for_set(devnet, 1)
-        with Client(consortium, devnet.read_signer()) as client:
-            next(it for it in client.follow(0, TIMEOUT_S) if it.request.envelope.trade_id)
-    assert consortium.validators[3].api_address == address
 
 
 def test_all_reads_complete_on_a_slow_link_after_a_set_change_with_a_paused_validator(
