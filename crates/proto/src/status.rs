@@ -10,7 +10,7 @@ use kiravale_types::status::{
 };
 use kiravale_types::{
     AbortCause, ComplaintCause, Conviction, DecodeError, Epoch, Height, Mode, Position,
-    PositionRange, Timestamp, View,
+    PositionRange, ReplicaConviction, Timestamp, View,
 };
 
 use crate::{decode_validator_index, v1};
@@ -112,6 +112,11 @@ impl From<&Status> for v1::ValidatorStatus {
             free_window_bytes: status.free_window_bytes as u64,
             peers: status.peers.iter().map(encode_peer).collect(),
             convictions: status.convictions.iter().map(encode_conviction).collect(),
+            replica_convictions: status
+                .replica_convictions
+                .iter()
+                .map(encode_replica_conviction)
+                .collect(),
             blockers: blockers.collect(),
             catch_up: status.catch_up.map(Into::into),
             ..Self::default()
@@ -125,6 +130,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
     fn try_from(message: &v1::ValidatorStatus) -> Result<Self, DecodeError> {
         let sequencer = message.sequencer.map(decode_validator_index).transpose()?;
         let convictions = message.convictions.iter().map(decode_conviction);
+        let replica_convictions = message.replica_convictions.iter().map(decode_replica_conviction);
         let blockers = message.blockers.iter().map(|blocker| {
             let validator = blocker.validator.map(decode_validator_index).transpose()?;
             let reason = match blocker.is_api_unreachable {
@@ -153,6 +159,7 @@ impl TryFrom<&v1::ValidatorStatus> for Status {
             has_wrong_clock: message.has_wrong_clock,
             peers: message.peers.iter().map(decode_peer).collect(),
             convictions: Arc::new(convictions.collect::<Result<_, _>>()?),
+            replica_convictions: Arc::new(replica_convictions.collect::<Result<_, _>>()?),
             blockers: blockers.collect::<Result<_, DecodeError>>()?,
             catch_up: message.catch_up.map(Into::into),
         })
@@ -229,6 +236,24 @@ fn decode_peer(peer: &v1::PeerStatus) -> PeerStatus {
         is_distant: peer.is_distant,
         required_range: peer.required_range.map(Into::into),
     }
+}
+
+fn encode_replica_conviction(conviction: &ReplicaConviction) -> v1::ReplicaConviction {
+    v1::ReplicaConviction {
+        position: conviction.position.0,
+        timestamp_ms: conviction.timestamp.0,
+        accused: conviction.accused.0.to_vec().into(),
+    }
+}
+
+fn decode_replica_conviction(
+    message: &v1::ReplicaConviction,
+) -> Result<ReplicaConviction, DecodeError> {
+    Ok(ReplicaConviction {
+        position: Position(message.position),
+        timestamp: Timestamp(message.timestamp_ms),
+        accused: message.accused[..].try_into()?,
+    })
 }
 
 fn encode_conviction(conviction: &Conviction) -> v1::Conviction {

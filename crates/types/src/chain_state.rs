@@ -13,8 +13,8 @@ use crate::evidence::Evidence;
 use crate::governance::{EntryLocation, SetChange};
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
-    EntryKind, Epoch, Handover, Header, Height, Position, PublicKey, Registry, Request, RequestId,
-    Role, Seal, Timestamp, ValidatorIndex, ValidatorSet,
+    EntryKind, Epoch, Handover, Header, Height, Position, PublicKey, Registry, ReplicaConviction,
+    Request, RequestId, Role, Seal, Timestamp, ValidatorIndex, ValidatorSet,
 };
 
 /// The time without a fault after which a [`Backoff`] halves (S4).
@@ -51,8 +51,10 @@ pub struct ChainState {
     pub abort_backoff: Backoff,
     /// One record per validator.
     pub validators: Vec<ValidatorRecord>,
-    /// Every evidence entry, in ledger order (T2).
+    /// Every evidence entry against a validator, in ledger order (T2).
     pub convictions: Arc<Vec<Conviction>>,
+    /// The same for replicas.
+    pub replica_convictions: Arc<Vec<ReplicaConviction>>,
     /// The members and their keys.
     pub registry: Arc<Registry>,
     /// Whether the block is a seal that changes the validator set. Indexes are still those of the
@@ -141,6 +143,7 @@ impl ChainState {
             abort_backoff: Backoff::default(),
             validators: vec![ValidatorRecord::default(); committee.get_size()],
             convictions: Arc::default(),
+            replica_convictions: Arc::default(),
             registry: committee.get_genesis_registry().clone(),
             is_set_retired: false,
         }
@@ -163,6 +166,7 @@ impl ChainState {
             abort_backoff: BorshDeserialize::deserialize_reader(reader)?,
             validators: BorshDeserialize::deserialize_reader(reader)?,
             convictions: BorshDeserialize::deserialize_reader(reader)?,
+            replica_convictions: Arc::default(),
             registry: Arc::new(Registry::deserialize_format_3(reader)?),
             is_set_retired: BorshDeserialize::deserialize_reader(reader)?,
         })
@@ -347,8 +351,14 @@ impl ChainState {
         evidence: &Evidence,
         position: Position,
     ) -> Option<()> {
+        let Some(validator) = committee.find_validator(&evidence.accused) else {
+            let (timestamp, accused) = (self.header.timestamp, evidence.accused);
+            let conviction = ReplicaConviction { position, timestamp, accused };
+            Arc::make_mut(&mut self.replica_convictions).push(conviction);
+            return Some(());
+        };
         let conviction = Conviction {
-            validator: committee.find_validator(&evidence.accused)?,
+            validator,
             accused: evidence.accused,
             offense: evidence.get_kind(),
             position,

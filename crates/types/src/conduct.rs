@@ -44,6 +44,20 @@ pub struct Conviction {
     pub disputed: PositionRange,
 }
 
+/// A committed evidence entry against a replica. It flags an auditor's key permanently, and has no
+/// effect on consensus.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize,
+)]
+pub struct ReplicaConviction {
+    /// The position of the entry.
+    pub position: Position,
+    /// The timestamp of its block.
+    pub timestamp: Timestamp,
+    /// The key that signed a false response.
+    pub accused: PublicKey,
+}
+
 /// A block that cleared a flag. Evidence that is dated before it is not new.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Clearance {

@@ -47,7 +47,7 @@ pub use block::{Block, BlockDraft, BlockInputs, Cut, Entry, Header};
 pub use certificate::{CertificateError, CertifiedHead, CommitCertificate};
 pub use chain_state::{Backoff, ChainState, Mode, RejoinRecord, ValidatorRecord};
 pub use committee::{Committee, CommitteeMember};
-pub use conduct::{Clearance, ConductRecord, Conviction};
+pub use conduct::{Clearance, ConductRecord, Conviction, ReplicaConviction};
 pub use digest::Digest;
 pub use encoding::DecodeError;
 pub use generational_cache::GenerationalCache;

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_RECEIPT_BYTES;
 use crate::{
     CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind,
-    Envelope, Height, Position, PublicKey, RequestKey, SecretKey, Signable, Signature, Timestamp,
-    merkle,
+    Envelope, Height, Position, PublicKey, RequestId, RequestKey, SecretKey, Signable, Signature,
+    Timestamp, merkle,
 };
 
 /// The first byte of the served leaf of an entry whose payload does not match its envelope.
@@ -99,6 +99,13 @@ pub enum SearchQuery {
     Trade(String),
     /// The entries that change the registry: those of kind `governance` and `set_change`.
     Governance,
+    /// The record with this id, under any client key of a member (R2).
+    MemberRequest {
+        /// The name of the member.
+        member: String,
+        /// The id.
+        request_id: RequestId,
+    },
 }
 
 /// A receipt with its server's signature. It names the signer by key, so that it needs no
@@ -251,13 +258,20 @@ impl ServedSearch {
 }
 
 impl SearchQuery {
-    /// Returns whether a search must find the entry with `envelope`.
+    /// Returns whether a search must find the entry with `envelope`, whatever its signer's member.
     pub fn matches(&self, envelope: &Envelope) -> bool {
+        self.matches_with_member(envelope, None)
+    }
+
+    fn matches_with_member(&self, envelope: &Envelope, signer_member: Option<&str>) -> bool {
         let Envelope { client, request_id, kind, trade_id, .. } = envelope;
         match self {
             Self::Governance => matches!(kind, EntryKind::Governance | EntryKind::SetChange),
             _ if kind.is_system() => false,
             Self::Request(key) => key.client == *client && key.request_id == *request_id,
+            Self::MemberRequest { member, request_id: expected } => {
+                signer_member == Some(member) && expected == request_id
+            }
             Self::Trade(expected) => expected == trade_id,
         }
     }
@@ -288,13 +302,13 @@ impl From<&CommitCertificate> for OmittedEntry {
 
 impl OmittedEntry {
     /// Returns whether `search` should list this entry and does not. It verifies no vote.
-    fn is_omitted_from(&self, search: &ServedSearch) -> bool {
+    fn is_omitted_from(&self, search: &ServedSearch, signer_member: Option<&str>) -> bool {
         let signed_envelope = [&self.envelope.to_bytes()[..], &self.signature.0].concat();
         let leaf = Entry::hash_envelope(self.height, self.timestamp, &signed_envelope);
         let (path, header) = (&self.merkle_path, &self.head.header);
         (search.start..search.end).contains(&self.position)
             && !search.positions.contains(&self.position)
-            && search.query.matches(&self.envelope)
+            && search.query.matches_with_member(&self.envelope, signer_member)
             && merkle::verify_inclusion_proof(
                 leaf,
                 self.position.0,
@@ -315,6 +329,11 @@ impl FalseRead {
     /// Judges the receipt offline, with `committee` as the newest known validator set. The caller
     /// decides whether the signer is a validator, and whether the evidence is new.
     pub fn judge_receipt(&self, committee: &Committee) -> Verdict {
+        self.judge_with_member(committee, None)
+    }
+
+    /// Like [`FalseRead::judge_receipt`], with the proven member of the signer of `omitted`.
+    pub fn judge_with_member(&self, committee: &Committee, signer_member: Option<&str>) -> Verdict {
         let receipt = &self.receipt.body;
         if !self.receipt.verify_signature(committee.get_ledger_id()) {
             return Verdict::Unsigned;
@@ -328,7 +347,9 @@ impl FalseRead {
             Some(Ok(())) | None => {}
         }
         match (&receipt.content, &self.omitted) {
-            (ServedContent::Search(search), Some(omitted)) if omitted.is_omitted_from(search) => {
+            (ServedContent::Search(search), Some(omitted))
+                if omitted.is_omitted_from(search, signer_member) =>
+            {
                 match omitted.head.verify(committee) {
                     Ok(()) => Verdict::Faulty(ReadFault::Omission(omitted.position)),
                     Err(CertificateError::ValidatorSet(hash)) => Verdict::Undecided(hash),

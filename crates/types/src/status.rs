@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Serialize, Serializer};
 
 use crate::{
-    AbortCause, Conviction, Digest, Epoch, Height, Mode, PositionRange, ValidatorIndex, View,
+    AbortCause, Conviction, Digest, Epoch, Height, Mode, PositionRange, ReplicaConviction,
+    ValidatorIndex, View,
 };
 
 /// The state of one validator, as it sees itself.
@@ -55,8 +56,10 @@ pub struct Status {
     pub has_wrong_clock: bool,
     /// One element per validator, itself included.
     pub peers: Vec<PeerStatus>,
-    /// Every committed evidence entry, in ledger order (T2).
+    /// Every committed evidence entry against a validator, in ledger order (T2).
     pub convictions: Arc<Vec<Conviction>>,
+    /// The same for replicas.
+    pub replica_convictions: Arc<Vec<ReplicaConviction>>,
     /// In BFT mode, everything that it knows to prevent the return to optimistic mode.
     pub blockers: Vec<Blocker>,
     /// Present while it downloads committed blocks (D5).

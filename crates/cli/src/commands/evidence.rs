@@ -1,21 +1,22 @@
 //! `kiravale evidence`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kiravale_client::ValidatorClient;
 use kiravale_types::encoding::{decode, format_json, parse_json};
-use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::evidence::{Evidence, OffenseKind, Standing};
 use kiravale_types::status::{Phase, Status};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Conviction, Entry, EntryKind, Position};
+use kiravale_types::{Entry, EntryKind, Position};
+use serde_json::json;
 
 use super::connection::{Connection, ConnectionArguments};
 use super::get::get_by_position;
 use super::status::query_validators;
-use super::verify::describe_evidence;
-use crate::output::{OutputFile, escape_text, print_json, print_line};
+use super::verify::{describe_evidence, describe_server};
+use crate::output::{OutputFile, print_json, print_line};
 use crate::record::format_timestamp;
 
 #[derive(clap::Subcommand)]
@@ -72,27 +73,46 @@ async fn list_evidence(connection: &Connection, is_json: bool) -> Result<()> {
     let statuses: Vec<_> = reports.iter().filter_map(|it| Some(&**it.get_status()?)).collect();
     let committee = connection.get_consortium().get_committee();
     let required_count = connection.validator.map_or(committee.get_weak_quorum(), |_| 1);
-    let convictions = confirm_convictions(&statuses, required_count)?;
+    let validators = confirm_convictions(&statuses, required_count, |it| &it.convictions)?;
+    let replicas = confirm_convictions(&statuses, required_count, |it| &it.replica_convictions)?;
+    let validators = validators.iter().map(|it| {
+        let text = format!("{} {}", describe_server(&it.accused, &committee), it.offense);
+        (it.position, (it.timestamp, text, json!(it)))
+    });
+    let replicas = replicas.iter().map(|it| {
+        let (server, offense) =
+            (describe_server(&it.accused, &committee), OffenseKind::FalseResponse);
+        let mut value = json!(it);
+        (value["validator"], value["offense"]) = (json!(null), json!(offense));
+        (
+            it.position,
+            (it.timestamp, format!("{server}, with key {}, {offense}", it.accused), value),
+        )
+    });
+    let rows: BTreeMap<_, _> = validators.chain(replicas).collect();
     if is_json {
-        return print_json(&convictions);
+        return print_json(&Vec::from_iter(rows.values().map(|(.., value)| value)));
     }
-    if convictions.is_empty() {
+    if rows.is_empty() {
         return print_line("the ledger holds no evidence");
     }
-    convictions.iter().try_for_each(
-        |Conviction { position, timestamp, accused, offense, .. }| {
-            let name = committee.find_member(accused).map_or("?", |member| &member.name);
-            let (time, name) = (format_timestamp(*timestamp), escape_text(name));
-            print_line(format!("position {position}, {time}: the validator of {name} {offense}"))
-        },
-    )
+    rows.iter().try_for_each(|(position, (timestamp, text, _))| {
+        print_line(format!("position {position}, {}: {text}", format_timestamp(*timestamp)))
+    })
 }
 
 /// A status has no proof, so `required_count` validators must report a conviction, and as many must
 /// lack one that is omitted. A starting validator may have an old ledger, so it lacks none.
-fn confirm_convictions(statuses: &[&Status], required_count: usize) -> Result<Vec<Conviction>> {
+fn confirm_convictions<T: Copy + Ord + serde::Serialize>(
+    statuses: &[&Status],
+    required_count: usize,
+    get_convictions: fn(&Status) -> &[T],
+) -> Result<Vec<T>> {
     let collect_report = |status: &&Status| {
-        (status.phase != Phase::Starting, BTreeSet::from_iter(status.convictions.iter().copied()))
+        (
+            status.phase != Phase::Starting,
+            BTreeSet::from_iter(get_convictions(status).iter().copied()),
+        )
     };
     let reports: Vec<_> = statuses.iter().map(collect_report).collect();
     let started = reports.iter().filter(|(is_started, _)| *is_started);
@@ -110,11 +130,10 @@ fn confirm_convictions(statuses: &[&Status], required_count: usize) -> Result<Ve
                 started.clone().filter(|(_, it)| !it.contains(conviction)).count()
                     >= required_count,
                 "fewer than {required_count} validators agree on whether position {} holds evidence",
-                conviction.position
+                json!(conviction)["position"]
             );
         }
     }
-    confirmed.sort_by_key(|conviction| conviction.position);
     Ok(confirmed)
 }
 
@@ -155,8 +174,7 @@ async fn submit_evidence(connection: &Connection, evidence: &Evidence) -> Result
 
 #[cfg(test)]
 mod tests {
-    use kiravale_types::evidence::OffenseKind;
-    use kiravale_types::{Height, PublicKey, Timestamp, ValidatorIndex};
+    use kiravale_types::{Conviction, Height, PublicKey, Timestamp, ValidatorIndex};
 
     use super::*;
 
@@ -174,8 +192,9 @@ mod tests {
         let starting = Status::default();
         let lacking = Status { phase: Phase::Voting, ..Status::default() };
         let reporting = Status { convictions: vec![conviction; 2].into(), ..lacking.clone() };
-        let count_confirmed =
-            |statuses: &[&Status]| Some(confirm_convictions(statuses, 2).ok()?.len());
+        let count_confirmed = |statuses: &[&Status]| {
+            Some(confirm_convictions(statuses, 2, |it| &it.convictions).ok()?.len())
+        };
         assert_eq!(count_confirmed(&[&starting, &lacking]), None);
         assert_eq!(count_confirmed(&[&starting, &lacking, &reporting]), None);
         assert_eq!(count_confirmed(&[&lacking, &lacking, &reporting]), Some(0));

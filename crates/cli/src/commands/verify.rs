@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_types::encoding::{parse_json, parse_strict_json};
-use kiravale_types::evidence::Evidence;
+use kiravale_types::evidence::{Evidence, EvidenceError};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{CertificateError, CommitCertificate, Committee};
+use kiravale_types::{CertificateError, CommitCertificate, Committee, PublicKey};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
@@ -65,12 +65,20 @@ pub fn verify_file(arguments: &Arguments) -> Result<()> {
 
 /// Names the offender and the offense of evidence that the caller has verified.
 pub(super) fn describe_evidence(evidence: &Evidence, committee: &Committee) -> String {
-    let name = committee.find_member(&evidence.accused).map_or("?", |member| &member.name);
-    let (name, key, offense) = (escape_text(name), evidence.accused, evidence.get_kind());
-    let description = format!("the validator of {name}, with key {key}, {offense}");
+    let (key, offense) = (evidence.accused, evidence.get_kind());
+    let description = format!("{}, with key {key}, {offense}", describe_server(&key, committee));
     match evidence.get_disputed_range() {
         range if range.is_empty() => description,
         range => format!("{description} at positions {} to {}", range.start, range.end - 1),
+    }
+}
+
+/// Names the validator or replica with `key`. Only the auditors of the genesis file have a known name.
+pub(super) fn describe_server(key: &PublicKey, committee: &Committee) -> String {
+    match (committee.find_member(key), committee.get_genesis_registry().find_auditor_name(key)) {
+        (Some(member), _) => format!("the validator of {}", escape_text(&member.name)),
+        (None, Some(auditor)) => format!("the replica of {}", escape_text(auditor)),
+        (None, None) => "a replica".to_owned(),
     }
 }
 
@@ -89,13 +97,17 @@ fn verify_evidence(
     record: &RecordArguments,
 ) -> Result<()> {
     ensure!(!record.has_output_file(), "{path:?} is evidence, which has no certificate or payload");
-    let member = match evidence.verify(committee) {
+    let auditor = committee.get_genesis_registry().find_auditor_name(&evidence.accused);
+    let (role, name) = match evidence.verify(committee) {
+        Err(EvidenceError::UnknownKey(_)) if let Some(name) = auditor => ("auditor", name),
         Err(error) if error.is_undecided() => return Err(error).context(Undecided),
-        result => result.with_context(|| format!("evidence {path:?} is not valid"))?,
+        result => {
+            ("member", &*result.with_context(|| format!("evidence {path:?} is not valid"))?.name)
+        }
     };
     if record.json {
         let (accused, offense) = (evidence.accused, evidence.get_kind());
-        print_json(&json!({ "member": member.name, "accused": accused, "offense": offense }))
+        print_json(&json!({ role: name, "accused": accused, "offense": offense }))
     } else {
         print_line(format!("valid evidence: {}", describe_evidence(evidence, committee)))
     }

@@ -16,8 +16,8 @@ use std::time::Duration;
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, InvalidBatch, Offense, Standing};
 use kiravale_types::{
-    Batch, ChainState, Committee, Digest, EntryKind, Epoch, Request, RequestId, ValidatorIndex,
-    ValidatorSet,
+    Batch, ChainState, Committee, Digest, EntryKind, Epoch, PublicKey, Request, RequestId,
+    ValidatorIndex, ValidatorSet,
 };
 
 pub(crate) use self::vote_history::VoteHistory;
@@ -35,6 +35,9 @@ pub(crate) struct EvidencePool {
     pending: BTreeMap<ValidatorIndex, PendingEvidence>,
     /// From the vote log. Whether it is new can be judged only once the ledger has caught up (D3).
     restored: Vec<Arc<Evidence>>,
+    /// Submitted evidence against replicas, until the next poll puts it on the own lane. Its
+    /// submitter waits for the commit, so it is neither logged nor sent to peers.
+    replica_evidence: BTreeMap<PublicKey, Arc<Evidence>>,
     /// Per peer, the end of [`INVALID_EVIDENCE_PENALTY`].
     ignored_until: Vec<Duration>,
     /// The epoch of the current instance.
@@ -54,6 +57,7 @@ impl EvidencePool {
         Self {
             pending: BTreeMap::new(),
             restored: Vec::new(),
+            replica_evidence: BTreeMap::new(),
             ignored_until: vec![Duration::ZERO; committee.get_size()],
             epoch: Epoch(0),
         }
@@ -97,13 +101,18 @@ impl EvidencePool {
         from: Option<ValidatorIndex>,
     ) {
         let now = env.get_time();
-        let Some(accused) = env.get_committee().find_validator(&evidence.accused) else { return };
+        let Some(accused) = env.get_committee().find_validator(&evidence.accused) else {
+            if from.is_none() && is_new(&evidence, committed, self.epoch) {
+                self.replica_evidence.insert(evidence.accused, evidence);
+            }
+            return;
+        };
         if from.is_some_and(|peer| now < self.ignored_until[peer.as_usize()])
             || self.pending.contains_key(&accused)
         {
             return;
         }
-        if !is_new(&evidence, accused, committed, self.epoch) {
+        if !is_new(&evidence, committed, self.epoch) {
             return env.count_branch("evidence_not_new");
         }
         if evidence.verify_in_ledger(env.get_committee()).is_err() {
@@ -182,8 +191,10 @@ impl EvidencePool {
         own_lane: &mut OwnLane,
     ) {
         self.epoch = epoch;
-        self.pending
-            .retain(|&accused, pending| is_new(&pending.evidence, accused, committed, self.epoch));
+        self.pending.retain(|_, pending| is_new(&pending.evidence, committed, self.epoch));
+        while let Some((_, evidence)) = self.replica_evidence.pop_first() {
+            own_lane.admit_system_entry(sign_evidence_entry(&env.config, &evidence));
+        }
         for pending in self.pending.values_mut() {
             if env.peers.has_quorum()
                 && env.is_interval_due(&mut pending.publish_at, pending.publish_delay)
@@ -202,6 +213,6 @@ pub(crate) fn sign_evidence_entry(config: &Config, evidence: &Evidence) -> Reque
     config.sign_system_entry(EntryKind::Evidence, id, payload.into())
 }
 
-fn is_new(evidence: &Evidence, accused: ValidatorIndex, state: &ChainState, epoch: Epoch) -> bool {
-    evidence.get_standing(&state.validators[accused.as_usize()].conduct, epoch) == Standing::New
+fn is_new(evidence: &Evidence, state: &ChainState, epoch: Epoch) -> bool {
+    evidence.find_standing(state, epoch) == Some(Standing::New)
 }

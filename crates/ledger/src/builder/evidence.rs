@@ -2,24 +2,31 @@
 
 use kiravale_types::encoding::decode;
 use kiravale_types::evidence::{Evidence, Standing};
-use kiravale_types::{ChainState, Committee, Epoch, Request, ValidatorIndex, ValidatorSet};
+use kiravale_types::governance::RuleVersion;
+use kiravale_types::{ChainState, Committee, Epoch, PublicKey, Request, ValidatorSet};
 
 /// Admits the evidence that is valid and new on a parent state.
 pub struct EvidenceFilter<'a> {
     committee: &'a Committee,
     parent: &'a ChainState,
     epoch: Epoch,
-    /// The validators that earlier entries of the block flag.
-    flagged: ValidatorSet,
+    rules: RuleVersion,
+    /// The keys that earlier entries of the block flag.
+    flagged: Vec<PublicKey>,
     /// The authors of invalid evidence in the block. Their other evidence in it is skipped
     /// unverified, which bounds the verifications of one block by twice the number of validators.
     distrusted: ValidatorSet,
 }
 
 impl<'a> EvidenceFilter<'a> {
-    pub fn new(committee: &'a Committee, parent: &'a ChainState, epoch: Epoch) -> Self {
+    pub fn new(
+        committee: &'a Committee,
+        parent: &'a ChainState,
+        epoch: Epoch,
+        rules: RuleVersion,
+    ) -> Self {
         let (flagged, distrusted) = Default::default();
-        Self { committee, parent, epoch, flagged, distrusted }
+        Self { committee, parent, epoch, rules, flagged, distrusted }
     }
 
     /// Returns whether to record `entry`, an evidence entry that no other rule of R1 skips.
@@ -28,21 +35,22 @@ impl<'a> EvidenceFilter<'a> {
         let Some(author) = author.filter(|&author| !self.distrusted.contains(author)) else {
             return false;
         };
-        let Some((accused, evidence)) = self.decode_new_evidence(entry) else { return false };
-        let is_valid = evidence.verify_in_ledger(self.committee).is_ok();
+        let Some(evidence) = self.decode_new_evidence(entry) else { return false };
+        let is_valid = evidence.verify_offense(self.committee, true).is_ok();
         if is_valid {
-            self.flagged.insert(accused);
+            self.flagged.push(evidence.accused);
         } else {
             self.distrusted.insert(author);
         }
         is_valid
     }
 
-    fn decode_new_evidence(&self, entry: &Request) -> Option<(ValidatorIndex, Evidence)> {
+    fn decode_new_evidence(&self, entry: &Request) -> Option<Evidence> {
         let evidence: Evidence = decode(entry.get_payload()).ok()?;
-        let accused = self.committee.find_validator(&evidence.accused)?;
-        let conduct = &self.parent.validators[accused.as_usize()].conduct;
-        let is_new = evidence.get_standing(conduct, self.epoch) == Standing::New;
-        (is_new && !self.flagged.contains(accused)).then_some((accused, evidence))
+        let is_new = evidence.find_standing(self.parent, self.epoch) == Some(Standing::New);
+        let is_supported = self.rules > RuleVersion::Third
+            || (self.committee.find_validator(&evidence.accused).is_some()
+                && !evidence.names_member());
+        (is_new && is_supported && !self.flagged.contains(&evidence.accused)).then_some(evidence)
     }
 }

@@ -138,7 +138,7 @@ impl BlockBuilder {
                 rules,
             ),
             roles: &self.roles,
-            evidence: EvidenceFilter::new(committee, &parent, draft.epoch),
+            evidence: EvidenceFilter::new(committee, &parent, draft.epoch, rules),
             index,
             pending: &mut self.pending,
             ancestors,

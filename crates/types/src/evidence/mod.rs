@@ -12,18 +12,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::batches::InvalidBatch;
-pub use self::reads::FalseResponse;
+pub use self::reads::{FalseAbsence, FalseResponse};
 pub use self::votes::are_votes_conflicting;
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::{
-    BatchSummary, Committee, CommitteeMember, ConductRecord, Digest, Epoch, PositionRange,
-    PublicKey, Signable, Signature, ValidatorIndex, Vote,
+    BatchSummary, ChainState, Committee, CommitteeMember, ConductRecord, Digest, Epoch,
+    PositionRange, PublicKey, Role, Signable, Signature, ValidatorIndex, Vote,
 };
 
 /// Largest canonical encoding of evidence: the payload of one entry.
 pub const MAX_EVIDENCE_BYTES: usize = MAX_PAYLOAD_BYTES;
 
-/// A claim that a validator key signed what no honest validator signs.
+/// A claim that a validator or a replica signed what no honest one signs.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Evidence {
@@ -49,6 +49,8 @@ pub enum Offense {
     InvalidBatch(InvalidBatch),
     /// A receipt for a response that is not certified history.
     FalseResponse(Box<FalseResponse>),
+    /// A false response whose judgment needs the member of a key.
+    FalseAbsence(Box<FalseAbsence>),
 }
 
 /// An [`Offense`] without its statements.
@@ -105,7 +107,7 @@ pub enum EvidenceError {
     TooLarge(usize),
     #[error("evidence is for ledger {0}")]
     OtherLedger(Digest),
-    #[error("key {0} is not a known validator's key")]
+    #[error("the holder of key {0} is faulty, but that is not a known validator's key")]
     UnknownKey(PublicKey),
     #[error("validator set {0} is unknown")]
     UnknownValidatorSet(Digest),
@@ -143,7 +145,9 @@ impl Evidence {
         committee.find_validator(&self.accused).ok_or(EvidenceError::UnknownKey(self.accused))
     }
 
-    fn verify_offense(
+    /// Verifies that the holder of `accused`, which may be a replica, is faulty. For
+    /// `is_history_complete`, see [`Evidence::verify_in_ledger`].
+    pub fn verify_offense(
         &self,
         committee: &Committee,
         is_history_complete: bool,
@@ -163,9 +167,32 @@ impl Evidence {
             Offense::ConflictingBatches(batches) => batches::verify_conflict(self, batches),
             Offense::InvalidBatch(batch) => batch.verify(self),
             Offense::FalseResponse(response) => {
-                response.verify(self, committee, is_history_complete)
+                response.verify(self, committee, None, is_history_complete)
+            }
+            Offense::FalseAbsence(absence) => {
+                let member = absence.verify_member(committee)?;
+                absence.response.verify(self, committee, member.as_deref(), is_history_complete)
             }
         }
+    }
+
+    /// Returns what the evidence, if valid, does in `epoch` after `state`. It is `None` unless the
+    /// accused key is revoked, is a validator's, or is an auditor's and has signed a response.
+    pub fn find_standing(&self, state: &ChainState, epoch: Epoch) -> Option<Standing> {
+        let registry = &state.registry;
+        // A key that an earlier release registered can have a member proof for a second member.
+        let is_misattributed = matches!(&self.offense, Offense::FalseAbsence(absence)
+            if absence.response.find_member_claim().is_some_and(|(key, member)| registry.find_member_name(key) != Some(member)));
+        if is_misattributed || registry.is_revoked(&self.accused) {
+            return Some(Standing::NotCurrent);
+        }
+        if let Some(Role::Validator(index)) = registry.get_role(&self.accused) {
+            return Some(self.get_standing(&state.validators[index.as_usize()].conduct, epoch));
+        }
+        let is_replica = registry.find_auditor_name(&self.accused).is_some()
+            && self.get_kind() == OffenseKind::FalseResponse;
+        let is_flagged = state.replica_convictions.iter().any(|it| it.accused == self.accused);
+        is_replica.then_some(if is_flagged { Standing::AlreadyFlagged } else { Standing::New })
     }
 
     /// Returns what the evidence, if valid, does in `epoch` to the validator with `record`.
@@ -176,6 +203,9 @@ impl Evidence {
         let clearance = record.clearance;
         let is_batch_current =
             |batch: &Statement<BatchSummary>| record.is_batch_current(&batch.body.header);
+        let is_response_current = |response: &FalseResponse| {
+            clearance.is_none_or(|clearance| clearance.height <= response.get_height())
+        };
         let is_current = match &self.offense {
             Offense::ConflictingVotes([vote, _]) => {
                 vote.body.epoch <= epoch
@@ -183,14 +213,21 @@ impl Evidence {
             }
             Offense::ConflictingBatches(batches) => batches.iter().any(is_batch_current),
             Offense::InvalidBatch(invalid) => is_batch_current(&invalid.batch),
-            Offense::FalseResponse(response) => {
-                clearance.is_none_or(|clearance| clearance.height <= response.get_height())
-            }
+            Offense::FalseResponse(response) => is_response_current(response),
+            Offense::FalseAbsence(absence) => is_response_current(&absence.response),
         };
         match (is_current, record.flag) {
             (false, _) => Standing::NotCurrent,
             (true, Some(_)) => Standing::AlreadyFlagged,
             (true, None) => Standing::New,
+        }
+    }
+
+    /// Returns whether it concerns a member's records, so that no release before 0.4.0 decodes it.
+    pub fn names_member(&self) -> bool {
+        match &self.offense {
+            Offense::FalseResponse(response) => response.find_queried_member().is_some(),
+            offense => matches!(offense, Offense::FalseAbsence(_)),
         }
     }
 
@@ -200,7 +237,7 @@ impl Evidence {
             Offense::ConflictingVotes(_) => OffenseKind::ConflictingVotes,
             Offense::ConflictingBatches(_) => OffenseKind::ConflictingBatches,
             Offense::InvalidBatch(_) => OffenseKind::InvalidBatch,
-            Offense::FalseResponse(_) => OffenseKind::FalseResponse,
+            Offense::FalseResponse(_) | Offense::FalseAbsence(_) => OffenseKind::FalseResponse,
         }
     }
 
@@ -208,6 +245,7 @@ impl Evidence {
     pub fn get_disputed_range(&self) -> PositionRange {
         match &self.offense {
             Offense::FalseResponse(response) => response.get_disputed_range(),
+            Offense::FalseAbsence(absence) => absence.response.get_disputed_range(),
             _ => PositionRange::default(),
         }
     }

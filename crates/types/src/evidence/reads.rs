@@ -6,8 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, EvidenceError, Offense, require_offense};
-use crate::receipt::{FalseRead, ServedContent, Verdict};
-use crate::{CertificateError, CertifiedHead, Committee, Height, PositionRange};
+use crate::governance::verify_member_proof;
+use crate::receipt::{FalseRead, SearchQuery, ServedContent, Verdict};
+use crate::{
+    CertificateError, CertifiedHead, CommitCertificate, Committee, Height, PositionRange, PublicKey,
+};
 
 /// A false receipt, and the head that dates it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -17,6 +20,16 @@ pub struct FalseResponse {
     pub read: FalseRead,
     /// The head whose hash the receipt echoes. Without it the receipt is dated at height 0.
     pub recent_head: Option<Arc<CertifiedHead>>,
+}
+
+/// A false receipt for the absence of a member's record.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FalseAbsence {
+    /// The receipt and the omitted record.
+    pub response: FalseResponse,
+    /// The member proof of the record's signer (G6), under one head.
+    pub member_proof: Vec<CommitCertificate>,
 }
 
 impl Evidence {
@@ -34,9 +47,50 @@ impl Evidence {
             offense: Offense::FalseResponse(Box::new(FalseResponse { read, recent_head })),
         }
     }
+
+    /// Adds the `member_proof` of the omitted record's signer, if the receipt names a member.
+    pub fn with_member_proof(self, member_proof: Vec<CommitCertificate>) -> Self {
+        let offense = match self.offense {
+            Offense::FalseResponse(response) if response.find_member_claim().is_some() => {
+                Offense::FalseAbsence(Box::new(FalseAbsence { response: *response, member_proof }))
+            }
+            offense => offense,
+        };
+        Self { offense, ..self }
+    }
+}
+
+impl FalseAbsence {
+    /// Returns the member that `member_proof` shows for the signer of the omitted record.
+    pub(super) fn verify_member(
+        &self,
+        committee: &Committee,
+    ) -> Result<Option<String>, EvidenceError> {
+        let claim = self.response.find_member_claim();
+        let (signer, _) =
+            claim.ok_or(EvidenceError::NoOffense("no record of a member is omitted"))?;
+        // It bounds the signatures that a block verifies for one piece of evidence.
+        let has_one_head = self.member_proof.windows(2).all(|pair| pair[0].head == pair[1].head);
+        require_offense(has_one_head, "member_proof has several heads")?;
+        verify_member_proof(committee, signer, &self.member_proof).map_err(|error| match error {
+            CertificateError::ValidatorSet(hash) => EvidenceError::UnknownValidatorSet(hash),
+            _ => EvidenceError::NoOffense("member_proof is not valid"),
+        })
+    }
 }
 
 impl FalseResponse {
+    /// Returns the signer of the omitted record, and the member that the receipt names.
+    pub(super) fn find_member_claim(&self) -> Option<(&PublicKey, &str)> {
+        Some((&self.read.omitted.as_ref()?.envelope.client, self.find_queried_member()?))
+    }
+
+    pub(super) fn find_queried_member(&self) -> Option<&str> {
+        let ServedContent::Search(search) = &self.read.receipt.body.content else { return None };
+        let SearchQuery::MemberRequest { member, .. } = &search.query else { return None };
+        Some(member)
+    }
+
     /// Returns a height whose header existed when the receipt was signed.
     pub(super) fn get_height(&self) -> Height {
         self.recent_head.as_ref().map(|head| head.header.height).unwrap_or_default()
@@ -60,6 +114,7 @@ impl FalseResponse {
         &self,
         evidence: &Evidence,
         committee: &Committee,
+        signer_member: Option<&str>,
         is_history_complete: bool,
     ) -> Result<(), EvidenceError> {
         let receipt = &self.read.receipt;
@@ -75,7 +130,7 @@ impl FalseResponse {
             })?;
         }
         let served_set = receipt.body.head.as_ref().map(|head| head.header.validator_set_hash);
-        match self.read.judge_receipt(committee) {
+        match self.read.judge_with_member(committee, signer_member) {
             Verdict::Faulty(_) => Ok(()),
             // The unknown set may instead be that of the omitted entry, which the accuser chose.
             Verdict::Undecided(hash) if is_history_complete && served_set == Some(hash) => Ok(()),

@@ -213,6 +213,11 @@ impl Registry {
         &self.auditors
     }
 
+    /// Returns the name of the auditor that holds `key`, even if it is suspended.
+    pub fn find_auditor_name(&self, key: &PublicKey) -> Option<&str> {
+        self.auditors.iter().find(|auditor| auditor.public_key == *key).map(|it| &*it.name)
+    }
+
     /// Returns the role of `key`, or `None` if it is unknown, revoked or suspended.
     pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
         self.resolve_role(key, *self.keys.get(key)?)
