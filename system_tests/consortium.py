@@ -156,6 +156,7 @@ class Load:
         (directory / "results.jsonl").unlink(missing_ok=True)
         self.consortium.run_script(
             f"cd {directory} && kiravale submit --genesis genesis.json --key payments.key"
+            " --import-id $(date +%s%N)-$$"
             f" --file load.csv --results-output results.jsonl --timeout-s {TIMEOUT_S // 2}"
         )
         for line in (directory / "results.jsonl").read_text().splitlines():

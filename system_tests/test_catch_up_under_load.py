@@ -34,7 +34,7 @@ def run_load(devnet: Devnet) -> Iterator[None]:
             rows = (f"payment_release,{it},{'x' * PAYLOAD_BYTES}\n" for it in trade_ids)
             path = devnet.working_directory / f"{index}.csv"
             path.write_text("kind,trade_id,payload\n" + "".join(rows))
-            devnet.run_command("kiravale", "submit", f"--file={path}")
+            devnet.run_command("kiravale", "submit", f"--file={path}", f"--import-id={index}")
 
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         results = executor.map(submit_files, range(WRITER_COUNT))

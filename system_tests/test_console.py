@@ -90,7 +90,7 @@ def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page
 
 def submit_parts(devnet: Devnet, trade_id: str, count: int) -> None:
     rows = f"echo kind,trade_id,payload; seq -f 'payment_release,{trade_id},part %g' {count}"
-    devnet.run_script(f"({rows}) | kiravale submit --file -")
+    devnet.run_script(f"({rows}) | kiravale submit --file - --import-id '{trade_id}'")
     devnet.submit_record("LC-other", "x")
 
 

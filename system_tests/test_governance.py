@@ -134,7 +134,7 @@ def test_the_examples_for_members_and_auditors_run(consortium: Consortium) -> No
         "cp -p bank-1/{genesis.json,payments.key} . && cp -p supervisor.key auditor.key"
         " && echo '<Document/>' > pacs008.xml"
         " && { echo kind,trade_id,payload; seq -f payment_release,LC-7,%g 12; }"
-        " | kiravale submit --key bank-3/payments.key --file -"
+        " | kiravale submit --key bank-3/payments.key --file - --import-id parts"
     )
     consortium.run_section("cli.md", "Submitting and reading")
 

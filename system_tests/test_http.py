@@ -102,7 +102,7 @@ def test_a_relayed_request_of_a_revoked_key_keeps_its_certificate(new_devnet: De
 def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     write_curl_config(devnet)
     devnet.run_script(
-        "kiravale submit --file - <<< $'kind,trade_id,payload\\npayment_release,LC-9,x'"
+        "kiravale submit --file - --import-id a <<< $'kind,trade_id,payload\\npayment_release,LC-9,x'"
     )
     request = sign_request(devnet, "--payload=paid")
     client, request_id = request["envelope"]["client"], request["envelope"]["request_id"]

@@ -7,9 +7,10 @@ import socket
 import subprocess
 import zipfile
 from base64 import b64encode
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
-from pathlib import Path
+from random import Random
 from uuid import UUID, uuid4
 
 import pytest
@@ -17,7 +18,6 @@ import pytest
 from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet
 
 HEADER = "kind,trade_id,payload\n"
-TAG_MODULUS = 2**20
 TRADE_IDS = json.loads((REPOSITORY / "test-vectors/trade-ids.json").read_text())
 
 
@@ -39,52 +39,28 @@ class Trade:
         path.write_text("\n".join(json.dumps(fields | row) for row in rows))
         return str(path)
 
-    def submit_file(self, path: str, *options: str) -> tuple[int, int]:
-        summary = self.devnet.run_json_command("submit", "--file", path, *options)
+    def build_command(self, path: str, import_id: str | None = "january") -> list[str]:
+        options = [f"--import-id={self.id}-{import_id}"] if import_id else []
+        return ["submit", f"--file={path}", *options]
+
+    def submit_file(
+        self, path: str, *options: str, import_id: str | None = "january"
+    ) -> tuple[int, int]:
+        summary = self.devnet.run_json_command(*self.build_command(path, import_id), *options)
         return summary["new_count"], summary["existing_count"]
 
-    def submit_for_positions(self, path: str, *options: str) -> list[int]:
+    def submit_for_positions(self, path: str, import_id: str | None = "january") -> list[int]:
         """Returns the position of each row, in file order."""
         results_path = self.devnet.working_directory / uuid4().hex
-        self.submit_file(path, f"--results-output={results_path}", *options)
+        self.submit_file(path, f"--results-output={results_path}", import_id=import_id)
         results = map(json.loads, results_path.read_text().splitlines())
         return [it["position"] for it in sorted(results, key=lambda it: it["line"])]
 
-    def confirm_rerun(self, path: str) -> tuple[int, int]:
-        """Checks that the wholly recorded file at `path` is refused until it is confirmed."""
-        for option in ["", "--matching-rows=new"]:
-            output = self.devnet.run_script(
-                f"kiravale submit --file {path} {option} 2>&1 || echo $?"
-            )
-            assert "If this repeats an earlier run, add `--matching-rows existing`" in output
-            assert output.split()[-2:] == ["request_id.", "4"]
-        return self.submit_file(path, "--matching-rows=existing")
-
-    def list_ambiguous_lines(self, path: str, exit_code: int = 1) -> list[int]:
-        error = self.devnet.run_failing_command("submit", "--file", path, expected_code=exit_code)
-        assert "--matching-rows new" in error
-        assert "--matching-rows existing" in error
-        return list(map(int, re.findall(r"line (\d+):", error)))
-
-    def compute_file_id(self, *payloads: str) -> int:
-        """Follows docs/bulk.md, for distinct `payloads`."""
-        file_id = 0
-        for payload in payloads:
-            content = f"kiravale/row-id/v1\0\3{chr(len(self.id))}{self.id}{payload}".encode()
-            request_id = bytearray(sha256(content + bytes(8)).digest()[:16])
-            request_id[6] = request_id[6] & 0x0F | 0x80
-            request_id[8] = request_id[8] & 0x3F | 0x80
-            file_id += int.from_bytes(sha256(request_id).digest()[:16], "little")
-        return file_id
-
-    def find_colliding_payloads(self) -> tuple[str, str]:
-        """Returns two payloads that give a file the same tag."""
-        payloads: dict[int, str] = {}
-        for payload in map(str, itertools.count()):
-            earlier = payloads.setdefault(self.compute_file_id(payload) % TAG_MODULUS, payload)
-            if earlier != payload:
-                break
-        return earlier, payload
+    def assert_other_rows(self, path: str, *options: str) -> None:
+        entry_count = self.count_entries()
+        error = self.devnet.run_failing_command(*self.build_command(path), *options)
+        assert f'import id "{self.id}-january" belongs to other rows' in error
+        assert self.count_entries() == entry_count
 
     def count_entries(self) -> int:
         command = ["kiravale", "timeline", "--linearizable", "--json", self.id]
@@ -96,194 +72,158 @@ def trade(devnet: Devnet) -> Trade:
     return Trade(devnet)
 
 
-@pytest.mark.parametrize("other_payloads", [[], ["february"]])
-def test_a_row_of_another_file_is_ambiguous(trade: Trade, other_payloads: list[str]) -> None:
-    assert trade.submit_file(trade.write_file("instalment", "january")) == (2, 0)
-    path, row_count = trade.write_file(*other_payloads, "instalment"), len(other_payloads) + 1
-    assert trade.list_ambiguous_lines(path, 1 if other_payloads else 4) == [row_count + 1]
-    assert trade.count_entries() == 2
-    assert trade.submit_file(path, "--matching-rows=new") == (row_count, 0)
-    assert trade.confirm_rerun(path) == (0, row_count)
-    march = trade.write_file("instalment", "instalment", "march")
-    assert trade.submit_file(march, "--matching-rows=new") == (3, 0)
-    assert trade.count_entries() == 5 + row_count
+@pytest.fixture
+def key_path(devnet: Devnet) -> Iterator[str]:
+    """Another client key of the default key's member."""
+    with devnet.register_temporary_client() as path:
+        yield path
+    (devnet.working_directory / path).unlink()
 
 
-def test_a_file_with_the_same_tag_is_not_taken_for_the_recorded_one(trade: Trade) -> None:
-    first, second = trade.find_colliding_payloads()
-    first_path, second_path = (trade.write_file("instalment", it) for it in [first, second])
-    assert trade.submit_file(first_path, "--results-output=tag.jsonl") == (2, 0)
-    result = (trade.devnet.working_directory / "tag.jsonl").read_text().splitlines()[0]
-    entry = trade.devnet.run_json_command("get", f"--position={json.loads(result)['position']}")
-    expires_at = entry["entry"]["request"]["envelope"]["expires_at"]
-    assert (expires_at - trade.compute_file_id("instalment", second)) % TAG_MODULUS == 0
-    for options in [[], ["--matching-rows=new"]]:
-        error = trade.devnet.run_failing_command("submit", "--file", second_path, *options)
-        assert "line 2: an identical row is already recorded from a file that cannot" in error
-    assert trade.confirm_rerun(first_path) == (0, 2)
-    assert trade.submit_file(second_path, "--matching-rows=existing") == (1, 1)
+def test_a_row_without_an_id_needs_an_import_id(trade: Trade) -> None:
+    rows = [{"payload": "a", "request_id": str(uuid4())}, *[{"payload": "b"}] * 30, {}]
+    error = trade.devnet.run_failing_command("submit", "--file", trade.write_json_file(*rows))
+    assert re.search("line 2: the row has no request_id; .* --import-id NAME", error)
+    assert re.findall(r"line (\d+):", error) == ["2", "32"]
+    assert trade.count_entries() == 0
 
 
-def test_a_row_after_a_recorded_request_id_is_the_files_own(trade: Trade) -> None:
-    envelope = trade.devnet.submit_record(trade.id, "issued")["entry"]["request"]["envelope"]
-    row = {"kind": "letter_of_credit", "trade_id": trade.id, "payload": "issued"}
-    rows = [row, row | {"request_id": envelope["request_id"]}, row]
-    (trade.devnet.working_directory / "mixed.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    assert trade.submit_file("mixed.jsonl") == (2, 1)
-    assert trade.confirm_rerun("mixed.jsonl") == (0, 3)
+def test_another_import_id_records_every_row_without_a_request_id(trade: Trade) -> None:
+    rows = [{"payload": "a"}, {"payload": "b", "request_id": str(uuid4())}, {"payload": "a"}]
+    path = trade.write_json_file(*rows)
+    assert trade.submit_file(path) == (3, 0)
+    assert trade.submit_file(path, import_id="february") == (2, 1)
+    assert trade.submit_file(path) == trade.submit_file(path, import_id="february") == (0, 3)
+    assert trade.count_entries() == 5
 
 
-def test_an_extended_file_records_only_its_further_rows(trade: Trade) -> None:
-    payloads = list(map(str, range(5000)))
-    trade.submit_file(trade.write_file("a", "a", "4999"))
-    path = trade.write_file("a", "a", "a", *payloads)
-    assert trade.list_ambiguous_lines(path) == [2, 3, 5004]
-    assert trade.submit_file(path, "--matching-rows=existing") == (5000, 3)
-    assert trade.count_entries() == 5003
+@pytest.mark.parametrize("payloads", ["ab", "abbb", "abbc", "aab", "cbb", "abc"])
+def test_an_import_id_with_other_rows_is_refused(trade: Trade, payloads: str) -> None:
+    trade.submit_file(trade.write_file(*"abb"))
+    trade.assert_other_rows(trade.write_file(*payloads))
 
 
-@pytest.mark.parametrize("note", ["a\nb\n", "a\r\nb\n"], ids=ascii)
-def test_a_rerun_reports_the_own_record_of_a_base64_row(trade: Trade, note: str) -> None:
-    payment = {"payload_base64": "AAECAw=="}
-    trade.submit_file(trade.write_json_file(payment, {"payload": "january"}))
-    path = trade.write_json_file({"payload": note}, payment)
-    positions = trade.submit_for_positions(path, "--matching-rows=new")
-    path = trade.write_json_file({"payload": "a\nb\n"}, payment)
-    assert trade.submit_for_positions(path, "--matching-rows=existing") == positions
+def test_a_json_payload_that_is_serialized_again_is_refused(trade: Trade) -> None:
+    row = {"kind": "payment_release", "trade_id": trade.id, "payload": {"amount": 5}}
+    path = trade.devnet.working_directory / trade.id
+    path.write_text(json.dumps(row))
+    trade.submit_file(str(path))
+    path.write_text(json.dumps(row, separators=(",", ":")))
+    trade.assert_other_rows(str(path))
+
+
+@pytest.mark.parametrize("other_rows", [[], [{"payload": "b"}]], ids=len)
+def test_a_row_that_has_lost_its_request_id_is_not_recorded_twice(
+    trade: Trade, other_rows: list[dict[str, str]]
+) -> None:
+    path = trade.write_json_file({"payload": "a", "request_id": str(uuid4())}, *other_rows)
+    positions = trade.submit_for_positions(path)
+    assert trade.submit_for_positions(path) == positions == sorted(positions)
+    path = trade.write_json_file({"payload": "a"}, *other_rows)
+    trade.assert_other_rows(path)
+    trade.devnet.run_failing_command(*trade.build_command(path, None))
+    assert trade.count_entries() == len(positions)
 
 
 @pytest.mark.parametrize(
     "payment", [{"payload": "a"}, {"payload": "a\nb"}, {"payload_base64": "AAECAw=="}], ids=ascii
 )
 def test_a_cumulative_file_matches_scoped_records(trade: Trade, payment: dict[str, str]) -> None:
+    def build_rows(month: str) -> list[dict[str, str]]:
+        return [row | {"request_id": str(uuid4())} for row in [payment, {"payload": month}]]
+
     rows, positions = [], []
     for month in ["january", "february", "march"]:
-        rows += [payment, {"payload": month}]
-        path = trade.write_json_file(*rows[-2:])
-        positions += trade.submit_for_positions(path, "--matching-rows=new")
-    path = trade.write_json_file(*rows, {"payload": "april"})
-    assert trade.list_ambiguous_lines(path) == [1, 2, 3, 4, 5, 6]
-    error = trade.devnet.run_failing_command("submit", "--file", path, "--matching-rows=existing")
-    recorded_ids = dict(re.findall(r"line (\d+): several files .* request_id (\S+)", error))
-    assert list(recorded_ids) == ["3", "5"]
-    assert trade.count_entries() == 6
-    for line_number, request_id in recorded_ids.items():
-        rows[int(line_number) - 1] = payment | {"request_id": request_id}
-    path = trade.write_json_file(*rows, {"payload": "april"})
-    assert trade.submit_file(path, "--matching-rows=existing") == (1, 6)
-    assert trade.submit_for_positions(path, "--matching-rows=existing")[:-1] == positions
-    assert trade.count_entries() == 7
-
-
-def test_a_further_identical_row_of_an_extended_file_is_not_dropped(trade: Trade) -> None:
-    trade.submit_file(trade.write_file("instalment"))
-    trade.submit_file(trade.write_file("instalment", "february"), "--matching-rows=new")
-    path = trade.write_file("instalment", "february", "instalment")
-    error = trade.devnet.run_failing_command("submit", "--file", path, "--matching-rows=existing")
-    assert "line 4: several files" in error
-
-
-@pytest.mark.parametrize("is_further_event", [False, True])
-def test_a_repeated_row_is_refused_if_the_file_lacks_rows_of_the_matching_files(
-    trade: Trade, is_further_event: bool
-) -> None:
-    for month in ["january", "february"]:
-        trade.submit_file(trade.write_file("instalment", month), "--matching-rows=new")
-    rows = [{"payload": it} for it in ["instalment", "february", "instalment"]]
-    options = ["--file", trade.write_json_file(*rows), "--matching-rows=existing"]
-    error = trade.devnet.run_failing_command("submit", *options)
-    [recorded_id] = re.findall(r"line 3: several files .* request_id (\S+)", error)
-    rows[2]["request_id"] = str(uuid4()) if is_further_event else recorded_id
-    trade.submit_file(trade.write_json_file(*rows), "--matching-rows=existing")
-    assert trade.count_entries() == 4 + is_further_event
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a row's content does not give an explicit id"
-)
-def test_a_row_that_has_lost_its_request_id_is_not_recorded_twice(trade: Trade) -> None:
-    trade.submit_file(trade.write_json_file({"payload": "a", "request_id": str(uuid4())}))
-    trade.devnet.run_script(f"kiravale submit --file {trade.write_file('a')} 2>&1 || true")
-    assert trade.count_entries() == 1
+        rows += build_rows(month)
+        positions += trade.submit_for_positions(trade.write_json_file(*rows[-2:]), None)
+    for month in ["april", "may"]:
+        rows += build_rows(month)
+        path = trade.write_json_file(*rows)
+        assert trade.submit_file(path, import_id=None) == (2, len(positions))
+        rerun_positions = trade.submit_for_positions(path, None)
+        assert rerun_positions[:-2] == positions
+        assert trade.count_entries() == len(rows)
+        positions = rerun_positions
 
 
 def test_a_file_that_is_saved_again_or_sorted_is_the_same_file(trade: Trade) -> None:
-    assert trade.submit_file(trade.write_file("b", "a", "b")) == (3, 0)
+    first_b, a, second_b = trade.submit_for_positions(trade.write_file("b", "a", "b"))
     path = trade.write_file("a", "b", "b", encoding="utf-16", newline="\r\n")
-    assert trade.confirm_rerun(path) == (0, 3)
+    assert trade.submit_file(path) == (0, 3)
+    assert trade.submit_for_positions(path) == [a, first_b, second_b]
 
 
-def test_a_file_is_the_same_file_for_another_key_of_the_member(trade: Trade) -> None:
+def test_an_import_id_belongs_to_all_keys_of_one_member(trade: Trade) -> None:
     path = trade.write_file("instalment", "january")
     with trade.devnet.register_temporary_client() as key_path:
         assert trade.submit_file(path, f"--key={key_path}") == (2, 0)
-    assert trade.confirm_rerun(path) == (0, 2)
-    assert trade.list_ambiguous_lines(trade.write_file("instalment", "february")) == [2]
+    (trade.devnet.working_directory / key_path).unlink()
+    assert trade.submit_file(path) == (0, 2)
+    trade.assert_other_rows(trade.write_file("instalment", "february"))
     assert trade.submit_file(path, f"--key={trade.devnet.path}/keys/client-1.key") == (2, 0)
 
 
 @pytest.mark.parametrize("line_ends", [*itertools.permutations(["\n", "\r\n", "\r"], 2)], ids=ascii)
-def test_line_ends_in_payloads_do_not_change_a_file(trade: Trade, line_ends: list[str]) -> None:
-    payloads = ['"a\nb"', '"a\nb"', '"a\rb"', '"c\n\nd\n"']
-    first_path, second_path = (trade.write_file(*payloads, newline=it) for it in line_ends)
-    assert trade.submit_file(first_path) == (4, 0)
-    assert trade.submit_file(second_path, "--matching-rows=existing") == (0, 4)
-    assert trade.confirm_rerun(second_path) == (0, 4)
-    extended_path = trade.write_file(*payloads, "e", newline=line_ends[1])
-    assert trade.list_ambiguous_lines(extended_path) == [2, 4, 6, 8]
-    assert trade.count_entries() == 4
-
-
-@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"], ids=ascii)
-def test_a_file_with_mixed_line_ends_is_recognized_after_a_conversion(
-    trade: Trade, line_end: str
+def test_a_rerun_with_other_line_ends_reports_the_same_positions(
+    trade: Trade, line_ends: list[str]
 ) -> None:
-    trade.submit_file(trade.write_file('"a\r\nb\r\n"', "january"))
-    path = trade.write_file('"a\r\nb\r\n"', "c", '"a\rb\r"', '"a\r\nb\n"', "d")
-    assert trade.submit_file(path, "--matching-rows=new") == (5, 0)
-    assert trade.confirm_rerun(path) == (0, 5)
-    converted_path = trade.write_file(*['"a\nb\n"'] * 3, "c", "d", newline=line_end)
-    assert trade.confirm_rerun(converted_path) == (0, 5)
+    payloads = ['"a\nb"', '"a\rb"', '"a\nb"', '"c\n\nd\n"']
+    first_path, second_path = (trade.write_file(*payloads, newline=it) for it in line_ends)
+    positions = trade.submit_for_positions(first_path)
+    assert trade.submit_file(second_path, import_id="february") == (4, 0)
+    assert trade.submit_for_positions(second_path) == positions
+    assert trade.count_entries() == 8
 
 
-@pytest.mark.parametrize("payload", ["a\r\nb", "a\rb", "a\r\nb\n"], ids=ascii)
-def test_a_row_has_the_id_that_earlier_releases_derive(trade: Trade, payload: str) -> None:
-    trade.submit_file(trade.write_json_file({"payload": payload}), "--results-output=" + trade.id)
-    result = json.loads((trade.devnet.working_directory / trade.id).read_text())
-    digest = sha256(UUID(result["request_id"]).bytes).digest()
-    assert int.from_bytes(digest[:16], "little") == trade.compute_file_id(payload)
+def test_ids_and_the_label_follow_the_specification(trade: Trade) -> None:
+    def hash_value(tag: str, value: bytes) -> bytes:
+        return sha256(f"kiravale/{tag}/v1\0".encode() + value).digest()
 
+    def encode_text(text: str) -> bytes:
+        return len(text).to_bytes(4, "little") + text.encode()
 
-def test_a_json_payload_with_mixed_line_ends_is_recognized_after_a_conversion(trade: Trade) -> None:
-    trade.submit_file(trade.write_json_file({"payload": "a\r\nb\n"}))
-    path = trade.write_json_file({"payload": "a\nb\n"})
-    assert trade.submit_file(path, "--matching-rows=existing") == (0, 1)
+    def derive_id(tag: str, value: bytes) -> bytes:
+        data = bytearray(hash_value(tag, encode_text(f"{trade.id}-january") + value)[:16])
+        data[6], data[8] = data[6] & 0x0F | 0x80, data[8] & 0x3F | 0x80
+        return bytes(data)
+
+    content = hash_value("row-content", b"\3" + encode_text(trade.id) + b"\1" + encode_text("a\nb"))
+    row_ids = [derive_id("import-row", content + it.to_bytes(8, "little")) for it in range(2)]
+    row, explicit_id = {"payload": "a\r\nb"}, uuid4()
+    values = [*(it + b"\0" for it in row_ids), explicit_id.bytes + b"\1" + content]
+    row_sum = sum(int.from_bytes(hash_value("import-summand", it), "little") for it in values)
+    label = hash_value("import-label", (row_sum % 2**128).to_bytes(16, "little") + row_ids[0])
+
+    trade.submit_file(trade.write_json_file(row, row, row | {"request_id": str(explicit_id)}))
+    output = trade.devnet.run_command("kiravale", "timeline", "--linearizable", "--json", trade.id)
+    envelopes = [json.loads(line)["entry"]["request"]["envelope"] for line in output.splitlines()]
+    expected_ids = [derive_id("import", b""), row_ids[1], explicit_id.bytes]
+    assert [UUID(it["request_id"]).bytes for it in envelopes] == expected_ids
+    assert UUID(envelopes[0]["after"]).bytes == label[:4] + b"labl\xff" + label[9:16]
 
 
 @pytest.mark.parametrize("prefix", [b"\x08", b" "], ids=ascii)
 def test_base64_payloads_are_compared_byte_for_byte(trade: Trade, prefix: bytes) -> None:
     first, second = ({"payload_base64": b64encode(prefix + it).decode()} for it in [b"\n", b"\r"])
     trade.submit_file(trade.write_json_file(first))
-    assert trade.submit_file(trade.write_json_file(second)) == (1, 0)
-    path = trade.write_json_file(second, second, first)
-    assert trade.list_ambiguous_lines(path) == [1, 3]
+    trade.assert_other_rows(trade.write_json_file(second))
 
 
 def test_a_row_with_a_request_id_may_have_other_line_ends(trade: Trade) -> None:
     row = {"request_id": str(uuid4())}
-    assert trade.submit_file(trade.write_json_file(row | {"payload": "a\nb"})) == (1, 0)
-    assert trade.submit_file(trade.write_json_file(row | {"payload": "a\r\nb"})) == (0, 1)
+    paths = [trade.write_json_file(row | {"payload": it}) for it in ["a\nb", "a\r\nb"]]
+    assert [trade.submit_file(it, import_id=None) for it in paths] == [(1, 0), (0, 1)]
     path = trade.write_json_file(row | {"payload_base64": b64encode(b"a\r\nb").decode()})
     assert "other content" in trade.devnet.run_failing_command("submit", "--file", path)
 
 
 def test_a_conflict_is_reported_although_every_id_is_recorded(trade: Trade) -> None:
-    row = {"request_id": str(uuid4())}
-    paths = [trade.write_json_file({"payload": "a"}, row | {"payload": it}) for it in "bc"]
-    trade.submit_file(paths[0])
+    first, second = ({"payload": "a", "request_id": str(uuid4())} for _ in range(2))
+    paths = [trade.write_json_file(first, second | {"payload": it}) for it in "bc"]
+    trade.submit_file(paths[0], import_id=None)
     error = trade.devnet.run_failing_command("submit", "--file", paths[1], expected_code=1)
     assert re.search("line 2: .* other content", error)
-    assert trade.confirm_rerun(paths[0]) == (0, 2)
+    assert trade.submit_file(paths[0], import_id=None) == (0, 2)
 
 
 def test_rows_with_and_without_ids_keep_their_order(trade: Trade) -> None:
@@ -309,8 +249,8 @@ def test_each_row_is_new_in_exactly_one_of_several_concurrent_runs(trade: Trade)
 
     def list_new_lines(run_index: int) -> list[int]:
         results_path = trade.devnet.working_directory / f"{trade.id}-{run_index}"
-        options = ["--file", path, "--matching-rows=existing", f"--results-output={results_path}"]
-        summary = trade.devnet.run_json_command("submit", *options)
+        options = [*trade.build_command(path), f"--results-output={results_path}"]
+        summary = trade.devnet.run_json_command(*options)
         results = map(json.loads, results_path.read_text().splitlines())
         lines = [result["line"] for result in results if result["is_new"]]
         assert (summary["new_count"], summary["existing_count"]) == (len(lines), 400 - len(lines))
@@ -319,16 +259,16 @@ def test_each_row_is_new_in_exactly_one_of_several_concurrent_runs(trade: Trade)
     with ThreadPoolExecutor(4) as pool:
         new_lines = itertools.chain.from_iterable(pool.map(list_new_lines, range(4)))
         assert sorted(new_lines) == list(range(2, 402))
-    output = trade.devnet.run_script(
-        f"kiravale submit --file {path} --json 2>/dev/null || (($? == 4))"
-    )
-    assert json.loads(output) == {"row_count": 400, "new_count": 0, "existing_count": 400}
+    summary = trade.devnet.run_json_command(*trade.build_command(path))
+    assert summary == {"row_count": 400, "new_count": 0, "existing_count": 400}
 
 
 def test_standard_input_is_read_from_its_offset(trade: Trade) -> None:
     rows = [{"kind": "payment_release", "trade_id": trade.id, "payload": it} for it in "abc"]
     (trade.devnet.working_directory / "input.jsonl").write_text("\n".join(map(json.dumps, rows)))
-    trade.devnet.run_script("{ read -r; kiravale submit --file -; } < input.jsonl")
+    trade.devnet.run_script(
+        "{ read -r; kiravale submit --file - --import-id offset; } < input.jsonl"
+    )
     assert trade.count_entries() == 2
 
 
@@ -336,37 +276,57 @@ def test_standard_input_may_be_a_socket(trade: Trade) -> None:
     sender, receiver = socket.socketpair()
     with sender:
         sender.sendall(f"{HEADER}payment_release,{trade.id},a".encode())
-    command, environment = ["kiravale", "submit", "--file=-"], trade.devnet.environment
+    command, environment = ["kiravale", *trade.build_command("-")], trade.devnet.environment
     with receiver:
         subprocess.check_call(command, stdin=receiver.fileno(), env=environment, timeout=TIMEOUT_S)
     assert trade.count_entries() == 1
 
 
-@pytest.mark.parametrize("options", ["", "--matching-rows=new"])
 @pytest.mark.parametrize("shared_payload", ["loaded", "a\nb"], ids=ascii)
 def test_concurrent_files_with_a_shared_row_keep_their_order(
-    trade: Trade, options: str, shared_payload: str
+    trade: Trade, shared_payload: str
 ) -> None:
     shared_rows = [{"payload": "issued", "request_id": str(uuid4())}, {"payload": shared_payload}]
 
-    def list_positions(file_index: int) -> list[int]:
-        path = trade.write_json_file(*shared_rows, {"payload": str(file_index)})
-        command = f"kiravale submit --file={path} --results-output={path}.results"
-        trade.devnet.run_script(f"{command} {options} || {command} --matching-rows=new")
-        results = map(json.loads, Path(f"{path}.results").read_text().splitlines())
-        return [it["position"] for it in sorted(results, key=lambda it: it["line"])]
+    def list_positions(import_id: str) -> list[int]:
+        path = trade.write_json_file(*shared_rows, {"payload": import_id})
+        return trade.submit_for_positions(path, import_id)
 
     with ThreadPoolExecutor(4) as pool:
-        assert all(it == sorted(it) for it in list(pool.map(list_positions, range(4))))
+        assert all(it == sorted(it) for it in list(pool.map(list_positions, "abcd")))
     assert trade.count_entries() == 9
 
 
-def test_only_one_of_several_concurrent_files_gets_a_shared_row(trade: Trade) -> None:
-    paths = [trade.write_file(str(index), "instalment") for index in range(4)]
-    scripts = [f"kiravale submit --file {path} 2>&1 || true" for path in paths]
-    with ThreadPoolExecutor(len(scripts)) as pool:
-        outputs = list(pool.map(trade.devnet.run_script, scripts))
-    assert sum("line 3: an identical row" in output for output in outputs) == 3, outputs
+def test_concurrent_reordered_and_converted_copies_record_each_row_once(
+    trade: Trade, key_path: str
+) -> None:
+    texts = [f"{index % 50}\nb\n" for index in range(200)]
+
+    def submit_copy(seed: int) -> int:
+        random, line_ends = Random(seed), ["\n", "\r\n", "\r", "\r\r\n"]
+        payloads = [re.sub("\n", lambda _: random.choice(line_ends), it) for it in texts]
+        random.shuffle(payloads)
+        path = trade.write_json_file(*({"payload": it} for it in payloads))
+        return trade.submit_file(path, *[f"--key={key_path}"] * (seed % 2))[0]
+
+    with ThreadPoolExecutor(4) as pool:
+        assert sum(pool.map(submit_copy, range(4))) == trade.count_entries() == len(texts)
+
+
+@pytest.mark.parametrize("has_request_id", [False, True])
+def test_only_one_of_several_concurrent_files_gets_an_import_id(
+    trade: Trade, key_path: str, has_request_id: bool
+) -> None:
+    def submit_variant(index: int) -> str:
+        row = {"payload": "instalment", "request_id": str(uuid4()) * has_request_id}
+        command = trade.build_command(trade.write_json_file(row, {"payload": str(index)}))
+        command += [f"--key={key_path}"] * (index % 2)
+        return trade.devnet.run_script(f"kiravale {' '.join(command)} 2>&1 || true")
+
+    with ThreadPoolExecutor(6) as pool:
+        outputs = list(pool.map(submit_variant, range(6)))
+    assert sum("belongs to other rows" in output for output in outputs) == 5, outputs
+    assert trade.count_entries() == 2
 
 
 @pytest.mark.parametrize(
@@ -387,7 +347,7 @@ def test_a_file_that_would_lose_data_is_refused(
 ) -> None:
     text = text.format(header=HEADER, row=f"payment_release,{trade.id},")
     (trade.devnet.working_directory / "bad.csv").write_bytes(text.encode(encoding, "surrogatepass"))
-    assert re.search(expected, trade.devnet.run_failing_command("submit", "--file=bad.csv"))
+    assert re.search(expected, trade.devnet.run_failing_command(*trade.build_command("bad.csv")))
     assert trade.count_entries() == 0
 
 

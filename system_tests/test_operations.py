@@ -86,7 +86,8 @@ def test_a_validator_votes_on_a_processor_without_extensions(devnet: Devnet) -> 
         devnet.wait_until_voting(3)
         with devnet.pause_validators(2):
             rows = "echo kind,trade_id,payload; seq -f payment_release,LC-1,%01000g 100"
-            devnet.run_script(f"({rows}) | {' '.join(prefix)} {EXECUTABLE} submit --file -")
+            command = f"{EXECUTABLE} submit --file - --import-id rows"
+            devnet.run_script(f"({rows}) | {' '.join(prefix)} {command}")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can list the open files of a validator")
@@ -113,7 +114,7 @@ def test_a_lack_of_file_descriptors_is_named_and_survived(devnet: Devnet, is_idl
     def submit_until_a_file_is_opened() -> bool:
         rows = "echo kind,trade_id,payload; seq -f payment_release,$$,%0250000g 40"
         if not is_idle:
-            devnet.run_script(f"({rows}) | kiravale submit --file - --validator 0")
+            devnet.run_script(f"({rows}) | kiravale submit --file - --import-id $$ --validator 0")
         return "stopped voting" in log_path.read_text()
 
     wait_until(submit_until_a_file_is_opened)

@@ -22,7 +22,7 @@ def test_a_validator_catches_up_although_each_chunk_is_overdue(new_devnet: Devne
     path = devnet.stop_devnet_validator(3)
     rows = (f"payment_release,LC-{index},{'x' * 20_000}\n" for index in range(450))
     (devnet.working_directory / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
-    devnet.run_command("kiravale", "submit", "--file=rows.csv")
+    devnet.run_command("kiravale", "submit", "--file=rows.csv", "--import-id=rows")
     # These put the large blocks beyond the live path, so that only catch-up downloads them.
     for _ in range(600):
         devnet.submit_record("LC-1", "x")
@@ -36,7 +36,7 @@ def test_a_replica_catches_up_within_a_small_read_budget(tmp_path: Path) -> None
     rows = (f"payment_release,LC-{index},{'x' * payload_bytes}\n" for index in range(row_count))
     (tmp_path / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
     with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
-        devnet.run_command("kiravale", "submit", "--file=rows.csv")
+        devnet.run_command("kiravale", "submit", "--file=rows.csv", "--import-id=rows")
     for validator in range(4):
         with (devnet.get_data_directory(validator) / "config.toml").open("a") as config:
             config.write("\nread_key_mbit_s = 4\n")

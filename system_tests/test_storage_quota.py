@@ -37,6 +37,6 @@ def test_one_client_key_cannot_fill_the_disks(tmp_path: Path) -> None:
     """
     prefix = (*NAMESPACE_COMMAND, "bash", "-euc", script, "bash")
     with devnet.start_command("Press Ctrl-C", "devnet", prefix=prefix):
-        assert run_submission("--file=rows.csv") != 0
+        assert run_submission("--file=rows.csv", "--import-id=rows") != 0
         if run_submission(*other_record) != 0:
             pytest.fail("another member's record does not commit after one key's file")

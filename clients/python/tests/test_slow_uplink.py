@@ -19,5 +19,6 @@ def test_a_file_of_documents_is_not_uploaded_repeatedly(tmp_path: Path, trade_co
     (path := tmp_path / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
     with Devnet(tmp_path) as devnet, Gateway(devnet, tmp_path) as gateway:
         gateway.uplink_bytes_s, gateway.round_trip_s = 250_000, 0.3
-        devnet.run_command("submit", "--file", path, "--genesis", gateway.genesis_path)
+        command = ["submit", f"--file={path}", "--import-id=documents"]
+        devnet.run_command(*command, "--genesis", gateway.genesis_path)
     assert gateway.uploaded_bytes < 1.5 * DOCUMENT_COUNT * DOCUMENT_BYTES

@@ -109,8 +109,6 @@ fn main() -> ExitCode {
             output::print_error(&error);
             if error.is::<verify::Undecided>() {
                 verify::Undecided::EXIT_CODE.into()
-            } else if error.is::<submit::AllRowsRecorded>() {
-                submit::AllRowsRecorded::EXIT_CODE.into()
             } else if error.is::<audit::IncompleteAudit>() {
                 audit::IncompleteAudit::EXIT_CODE.into()
             } else {

@@ -9,7 +9,6 @@ use futures::FutureExt;
 use futures::future::{maybe_done, poll_immediate};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
-use kiravale_types::limits::MAX_HINT_COUNT;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Committee, EntryKind, Envelope, Position, Request,
     RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
@@ -21,9 +20,8 @@ use tokio::task::{JoinSet, unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
-use crate::ordering::{ChainKey, Chains, Dependency, RowOptions};
+use crate::ordering::{ChainKey, Chains, Dependency};
 use crate::reads::Reader;
-use crate::record_file::FileId;
 use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
@@ -138,9 +136,9 @@ impl Client {
     /// invalid or cannot be signed: the [`Submission`] returns every other error.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
         if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(&None, record, None).await
+            self.queue_ordered_record(&None, record).await
         } else {
-            self.queue_unordered_record(record, None).await
+            self.queue_unordered_record(record).await
         }
     }
 
@@ -164,56 +162,22 @@ impl Client {
         self.0.chains.skip_failed_records(request_ids);
     }
 
-    /// Like [`Client::start_submission`], for a row of the file `file_id`. The rows of each trade
-    /// are ordered, except those with `is_recorded`, whose ids are in the ledger.
+    /// Like [`Client::start_submission`], for a row of a file. The rows of each trade are ordered,
+    /// except those with `is_recorded`, whose ids are in the ledger.
     pub async fn start_row_submission(
         &self,
         record: Record,
-        file_id: FileId,
         is_recorded: bool,
     ) -> Result<Submission, Error> {
         if is_recorded {
-            return self.queue_unordered_record(record, Some(file_id)).await;
+            return self.queue_unordered_record(record).await;
         }
-        self.queue_row(record, RowOptions { file_id, needs_own_record: false }).await
+        self.queue_ordered_record(&Some(record.trade_id.as_str().into()), record).await
     }
 
-    /// Like [`Client::start_row_submission`], for an unrecorded row that no other file's record
-    /// replaces. If its certificate lacks the tag of `file_id`, the later rows of its trade fail.
-    pub async fn start_own_row_submission(
-        &self,
-        record: Record,
-        file_id: FileId,
-    ) -> Result<Submission, Error> {
-        self.queue_row(record, RowOptions { file_id, needs_own_record: true }).await
-    }
-
-    async fn queue_row(&self, record: Record, row: RowOptions) -> Result<Submission, Error> {
-        let key = Some(record.trade_id.as_str().into());
-        self.queue_ordered_record(&key, record, Some(row)).await
-    }
-
-    /// Like [`Client::submit`], for a row of the file `file_id` whose `after` is the
-    /// [exclusion](RequestId::new_exclusion) of `request_ids`. If that holds it back, it expires.
-    pub async fn submit_exclusive_row(
-        &self,
-        record: Record,
-        file_id: FileId,
-        request_ids: &[RequestId; MAX_HINT_COUNT],
-    ) -> Result<CommitCertificate, Error> {
-        let after = Some(RequestId::new_exclusion(request_ids));
-        let dependency = Some(Dependency { after, hint: None });
-        let request = self.sign_record(record, dependency, Some(file_id)).await?;
-        self.submit_signed(request.add_hints(request_ids)).await
-    }
-
-    async fn queue_unordered_record(
-        &self,
-        record: Record,
-        file_id: Option<FileId>,
-    ) -> Result<Submission, Error> {
+    async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
-        Ok(self.queue_job(self.sign_record(record, None, file_id).await?, permit))
+        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit))
     }
 
     /// Polls `future` once, and then in a task until this call is dropped. Otherwise a call that is no
@@ -238,9 +202,7 @@ impl Client {
         &self,
         key: &ChainKey,
         record: Record,
-        row: Option<RowOptions>,
     ) -> Result<Submission, Error> {
-        let file_id = row.map(|row| row.file_id);
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
         let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
@@ -249,7 +211,7 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, record.request_id, row, caller)
+            chains.add_call(key, record.request_id, caller)
         };
         let Some(entry) = entry else {
             drop(permit);
@@ -267,7 +229,7 @@ impl Client {
             let permit = permit.as_mut().take_output()?.ok()?;
             consume_budget().await;
             let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
-            let result = client.sign_record(record, Some(dependency), file_id).await;
+            let result = client.sign_record(record, dependency).await;
             let entry = weak_entry.upgrade()?.lock().take()?;
             match result {
                 Ok(request) => {
@@ -379,15 +341,11 @@ impl Client {
     pub(crate) async fn sign_record(
         &self,
         record: Record,
-        dependency: Option<Dependency>,
-        file_id: Option<FileId>,
+        dependency: Dependency,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         let Record { request_id, kind, trade_id, payload } = record;
-        let min_expiry = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
-        let expires_at = file_id.map_or(min_expiry, |id| id.tag_expiry(min_expiry));
-        let dependency =
-            dependency.unwrap_or(Dependency { after: file_id.map(FileId::get_label), hint: None });
+        let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let after = dependency.after;
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();

@@ -37,7 +37,7 @@ impl Client {
     /// Signs `entry` with a new request id.
     pub async fn sign_governance(&self, entry: &GovernanceEntry) -> Result<Request, Error> {
         let record = Record::new(EntryKind::Governance, "", entry.encode());
-        self.sign_record(record, None, None).await
+        self.sign_record(record, Default::default()).await
     }
 
     /// Like [`Client::submit_governance`], for an entry that any governance key has signed.
@@ -82,7 +82,7 @@ impl Client {
             None if key == request.get_client() && is_member_entry(request) => {
                 let record = Record::new(EntryKind::Governance, "", payload.clone());
                 let record = Record { request_id: request.get_key().request_id, ..record };
-                let result = self.sign_record(record, None, None).await;
+                let result = self.sign_record(record, Default::default()).await;
                 result.map_err(|error| Error::GovernanceUndecided(format!("{reason}; {error}")))?
             }
             None => return Err(Error::GovernanceUndecided(reason)),

@@ -25,7 +25,7 @@ fn an_interrupted_file_is_recorded_once_and_in_the_order_of_each_trade() {
     let _lock = lock_cluster_tests();
     let workspace = Workspace::new();
     let _devnet = start_devnet(&workspace, "--validators 4");
-    let submit = format!("submit {CLIENT} --file rows.csv");
+    let submit = format!("submit {CLIENT} --file rows.csv --import-id january");
     // The padding makes the file several times larger than the window of requests in flight.
     let padding = "x".repeat(1_000);
     let rows = (0..ROW_COUNT).map(|index| {
@@ -63,7 +63,8 @@ fn an_interrupted_file_is_recorded_once_and_in_the_order_of_each_trade() {
     });
     let valid = json!({"kind": "payment_release", "trade_id": "LC-0", "payload": "new"});
     workspace.write_file("rows.csv", format!("{conflict}\n{valid}\n"));
-    let error = workspace.run_failing_command(&submit);
+    assert_contains(&workspace.run_failing_command(&submit), "belongs to other rows");
+    let error = workspace.run_failing_command(&submit.replace("january", "february"));
     assert_contains(&error, "1 of 2 rows are certified");
     assert_contains(&error, "line 1: request id is already recorded with other content");
 }

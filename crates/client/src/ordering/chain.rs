@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
+use kiravale_types::{CommitCertificate, Request, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::failed_records::FailedRecords;
 use crate::Error;
 use crate::outcome::Outcome;
-use crate::record_file::FileId;
 use crate::submission::Job;
 
 #[derive(Default)]
@@ -28,7 +27,6 @@ pub(super) struct Chain {
 
 struct Entry {
     request_id: RequestId,
-    row: Option<RowOptions>,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
@@ -51,25 +49,10 @@ pub(crate) struct Dependency {
     pub hint: Option<RequestId>,
 }
 
-/// The properties of an entry that is a row of a file.
-#[derive(Clone, Copy)]
-pub(crate) struct RowOptions {
-    pub file_id: FileId,
-    /// Whether another file's record with this id is another event, which no later row may follow.
-    pub needs_own_record: bool,
-}
-
 pub(super) struct SignedRequest {
     pub request: Request,
     pub _permit: OwnedSemaphorePermit,
     pub jobs: mpsc::WeakUnboundedSender<Job>,
-}
-
-impl Entry {
-    /// Returns whether the record that has this id and `expires_at` counts for this entry.
-    fn accepts_record(&self, expires_at: Timestamp) -> bool {
-        self.row.is_none_or(|row| !row.needs_own_record || row.file_id.has_tagged(expires_at))
-    }
 }
 
 impl Chain {
@@ -99,13 +82,11 @@ impl Chain {
         &mut self,
         number: u64,
         request_id: RequestId,
-        row: Option<RowOptions>,
         caller: oneshot::Sender<Outcome>,
     ) {
         let entry = Entry {
             request_id,
-            row,
-            dependency: self.attach_entry(number, request_id, row),
+            dependency: self.attach_entry(number, request_id),
             revision: 0,
             successor: None,
             is_recorded: false,
@@ -120,22 +101,16 @@ impl Chain {
     /// Makes entry `number` the successor of the last earlier one that is not known to be recorded.
     ///
     /// Any copy of that predecessor satisfies its plain id. That suffices only if nothing precedes
-    /// it, and never for a row, whose `after` must lead to its own file's label.
-    fn attach_entry(
-        &mut self,
-        number: u64,
-        request_id: RequestId,
-        row: Option<RowOptions>,
-    ) -> Dependency {
-        let label = row.map(|row| row.file_id.get_label());
+    /// it.
+    fn attach_entry(&mut self, number: u64, request_id: RequestId) -> Dependency {
         let mut earlier = self.entries.range_mut(..number).rev().map(|(_, entry)| entry);
         let Some(predecessor) = earlier.find(|entry| !entry.is_recorded) else {
             let recorded_id =
                 self.last_recorded_id.filter(|&id| id != request_id && !id.is_label());
-            return Dependency { after: label.or(recorded_id), hint: None };
+            return Dependency { after: recorded_id, hint: None };
         };
         let id = predecessor.request_id;
-        if label.is_none() && earlier.next().is_none() && !id.is_label() {
+        if earlier.next().is_none() && !id.is_label() {
             return Dependency { after: Some(id), hint: None };
         }
         predecessor.successor = Some(number);
@@ -169,11 +144,6 @@ impl Chain {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
         let error = match &result {
-            Ok(certificate)
-                if !entry.accepts_record(certificate.entry.request.get_expires_at()) =>
-            {
-                Error::PredecessorFailed
-            }
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
             }
@@ -204,10 +174,7 @@ impl Chain {
         result: Result<CommitCertificate, Error>,
     ) {
         self.last_recorded_id = Some(entry.request_id);
-        // A file repeats no row.
-        if entry.row.is_none() {
-            self.failed_records.add_recorded_id(entry.request_id);
-        }
+        self.failed_records.add_recorded_id(entry.request_id);
         let is_broken = |number: &u64| {
             let successor = &self.entries[number];
             !successor.is_recorded && successor.dependency.after != Some(link)
@@ -234,11 +201,9 @@ impl Chain {
         entries.map(|(_, entry)| entry.request_id).collect()
     }
 
-    pub fn mark_recorded(&mut self, request_id: &RequestId, expires_at: Timestamp) {
+    pub fn mark_recorded(&mut self, request_id: &RequestId) {
         if let Some(&number) = self.numbers.get(request_id) {
-            self.entries
-                .entry(number)
-                .and_modify(|entry| entry.is_recorded = entry.accepts_record(expires_at));
+            self.entries.entry(number).and_modify(|entry| entry.is_recorded = true);
         }
     }
 
@@ -251,7 +216,7 @@ impl Chain {
             if entry.is_recorded {
                 continue;
             }
-            let dependency = self.attach_entry(number, entry.request_id, entry.row);
+            let dependency = self.attach_entry(number, entry.request_id);
             let entry = self.entries.get_mut(&number).expect("it was found above");
             (entry.dependency, entry.is_sent) = (dependency, false);
             entry.revision += 1;

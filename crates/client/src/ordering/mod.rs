@@ -8,14 +8,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId, Timestamp};
+use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
+pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
-pub(crate) use self::chain::{Dependency, RowOptions};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
@@ -78,7 +78,6 @@ impl Chains {
         self: &Arc<Self>,
         key: &ChainKey,
         request_id: RequestId,
-        row: Option<RowOptions>,
         caller: oneshot::Sender<Outcome>,
     ) -> Option<EntryGuard> {
         let state = &mut *self.state.lock();
@@ -93,7 +92,7 @@ impl Chains {
         }
         state.last_number += 1;
         let number = state.last_number;
-        chain.push_entry(number, request_id, row, caller);
+        chain.push_entry(number, request_id, caller);
         Some(self.build_guard(key, number, Error::PredecessorFailed))
     }
 
@@ -167,10 +166,8 @@ impl Chains {
             let recorded_ids = result.ok().flatten().unwrap_or_default();
             for (key, request_ids) in batch {
                 self.update_chain(&key, |chain| {
-                    for (id, &expires_at) in
-                        request_ids.iter().filter_map(|id| recorded_ids.get_key_value(id))
-                    {
-                        chain.mark_recorded(id, expires_at);
+                    for id in request_ids.iter().filter(|&id| recorded_ids.contains(id)) {
+                        chain.mark_recorded(id);
                     }
                     chain.replace_broken_links();
                 });
@@ -188,11 +185,8 @@ impl Chains {
         state.is_looking_up.then_some(batch)
     }
 
-    /// Returns those of `request_ids` that are recorded with their `expires_at`, or `None` after an error.
-    async fn find_recorded_ids(
-        &self,
-        request_ids: &[RequestId],
-    ) -> Option<HashMap<RequestId, Timestamp>> {
+    /// Returns those of `request_ids` that are recorded, or `None` after an error.
+    async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Option<HashSet<RequestId>> {
         let head = self.reader.read_range(Position(0), 0).await.ok()?.head?;
         let end = Position(head.header.entry_count);
         let origins = self.reader.find_requests(request_ids, end).await.ok()?;
@@ -200,7 +194,7 @@ impl Chains {
             request_ids
                 .iter()
                 .zip(origins)
-                .filter_map(|(&id, it)| Some((id, it?.expires_at)))
+                .filter_map(|(&id, origin)| origin.and(Some(id)))
                 .collect(),
         )
     }

@@ -1,9 +1,10 @@
 //! Reads records from JSON Lines or CSV. `docs/bulk.md` specifies both forms.
 
 mod csv;
-mod file_id;
+mod import;
+#[cfg(test)]
+mod import_tests;
 mod lines;
-mod own_rows;
 #[cfg(test)]
 mod tests;
 
@@ -13,17 +14,18 @@ use std::io::BufRead;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
-use kiravale_types::row_content::RowContent;
-use kiravale_types::{EntryKind, RequestId, check_trade_id};
+use kiravale_types::{Digest, EntryKind, RequestId, check_trade_id};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use self::csv::{Header, has_open_quote, is_row_like};
-pub use self::file_id::{FileId, get_tag, is_text_label};
+use self::import::hash_content;
+pub use self::import::{Import, ImportId};
 use self::lines::LineReader;
-pub use self::own_rows::OwnRows;
 use crate::Record;
 
+/// The message of the [`RowError`] of each row that has neither a request id nor an import id.
+pub const MISSING_ID_MESSAGE: &str = "the row has no request_id";
 /// The most rows of one file. The reader keeps about 50 bytes per row.
 const MAX_ROW_COUNT: usize = 20_000_000;
 /// It admits the largest payload with every byte as a JSON escape sequence.
@@ -36,12 +38,12 @@ const SAVE_ADVICE: &str = "save the file as UTF-8 text (in a spreadsheet: Save A
 /// An iterator over the rows of a file. After a malformed row it continues with the next one, if
 /// that can be located.
 ///
-/// A row without a `request_id` gets one that depends only on its content and on the number of
-/// identical rows before it. Reading the file again, even with other rows corrected, added or
-/// reordered, therefore yields the same ids.
+/// A row without a `request_id` gets one that depends only on the import id, its content and the
+/// number of identical rows before it. A reordered or converted copy therefore has the same ids.
 pub struct RecordReader<R> {
     lines: LineReader<R>,
     format: Format,
+    import_id: Option<ImportId>,
     /// The line of each request id so far.
     line_numbers: HashMap<RequestId, u64>,
     /// For content that has repeated: its first id, and its number of repetitions.
@@ -54,7 +56,7 @@ pub struct RecordReader<R> {
 pub struct Row {
     pub line_number: u64,
     pub record: Record,
-    /// Whether the row has no `request_id`, so that an identical row of another file has the same id.
+    /// Whether the row has no `request_id` in the file.
     pub has_derived_id: bool,
     /// Whether the file has the payload as text, so that a conversion may have changed its line ends.
     pub is_text: bool,
@@ -99,10 +101,11 @@ struct JsonRow<'a> {
 
 impl<R: BufRead> RecordReader<R> {
     /// `input` is UTF-8, or UTF-16 with a byte-order mark. Its first lines decide the format.
-    pub fn new(input: R) -> Self {
+    pub fn new(input: R, import_id: Option<ImportId>) -> Self {
         Self {
             lines: LineReader::new(input),
             format: Format::Unknown,
+            import_id,
             line_numbers: HashMap::new(),
             repetition_counts: HashMap::new(),
         }
@@ -168,7 +171,7 @@ impl<R: BufRead> RecordReader<R> {
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
         let request_id = match id_text {
-            None => self.derive_request_id(&RowContent::new(kind, &trade_id, &payload)),
+            None => self.derive_request_id(hash_content(kind, &trade_id, &payload, is_text))?,
             Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
         };
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
@@ -178,14 +181,15 @@ impl<R: BufRead> RecordReader<R> {
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
     }
 
-    fn derive_request_id(&mut self, content: &RowContent) -> RequestId {
-        let first_id = content.derive_id(0);
+    fn derive_request_id(&mut self, content: Digest) -> Result<RequestId, String> {
+        let import_id = self.import_id.as_ref().ok_or(MISSING_ID_MESSAGE)?;
+        let first_id = import_id.derive_row_id(content, 0);
         if !self.line_numbers.contains_key(&first_id) {
-            return first_id;
+            return Ok(first_id);
         }
         let repetition_count = self.repetition_counts.entry(first_id).or_default();
         *repetition_count += 1;
-        content.derive_id(*repetition_count)
+        Ok(import_id.derive_row_id(content, *repetition_count))
     }
 }
 

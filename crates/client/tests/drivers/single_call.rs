@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use futures::{StreamExt, TryStreamExt};
-use kiravale_client::record_file::FileId;
 use kiravale_client::{
     Client, ClientConfig, Consortium, Record, SubscriptionFilter, ValidatorClient,
 };
@@ -40,17 +39,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "connect" => client.connect().await?,
         "submit" => _ = client.submit(record).await?,
         "start_submission" => _ = client.start_submission(record).await?.await?,
-        "start_row_submission" => {
-            let call = client.start_row_submission(record, FileId::default(), false);
-            call.await?.await?;
-        }
-        "start_own_row_submission" => {
-            client.start_own_row_submission(record, FileId::default()).await?.await?;
-        }
-        "submit_exclusive_row" => {
-            let request_ids = std::array::repeat(record.request_id);
-            client.submit_exclusive_row(record, FileId::default(), &request_ids).await?;
-        }
+        "start_row_submission" => _ = client.start_row_submission(record, false).await?.await?,
         "submit_signed" => assert_eq!(&client.submit_signed(request.clone()).await?.entry, entry),
         "clone_with_home" => _ = client.clone_with_home(None)?.submit(record).await?,
         "get_outcome" => {

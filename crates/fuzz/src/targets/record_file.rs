@@ -18,7 +18,7 @@ impl Target for RecordFileTarget {
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
-        let rows: Vec<_> = RecordReader::new(input).collect();
+        let rows: Vec<_> = RecordReader::new(input, "january".parse().ok()).collect();
         let mut request_ids = HashSet::new();
         for row in rows.iter().flatten() {
             assert!(request_ids.insert(row.record.request_id), "two rows have one request id");

@@ -7,13 +7,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use kiravale_client::record_file::{parse_kind, parse_trade_id};
+use kiravale_client::record_file::{ImportId, parse_kind, parse_trade_id};
 use kiravale_client::{Error, Record};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::text_file::read_to_limit;
 use kiravale_types::{EntryKind, RequestId};
 
-pub use self::file::AllRowsRecorded;
 use super::connection::ConnectionArguments;
 use crate::record::RecordArguments;
 
@@ -37,11 +36,11 @@ pub struct Arguments {
     /// With --file, write each row's line, request id and position to this new JSON Lines file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
     results_output: Option<PathBuf>,
-    /// With --file, the meaning of a row without a request_id that is identical to a recorded row
-    /// of another file. `existing` also confirms that a wholly recorded file is run again
-    /// [default: submit nothing, and list such rows]
-    #[arg(long, value_name = "MEANING", conflicts_with_all = ["payload", "payload_file"])]
-    matching_rows: Option<file::MatchMeaning>,
+    /// With --file, a name for this set of rows that is unique for the member, such as
+    /// payments-2027-01. It is required unless every row has a request_id. A rerun with the same
+    /// name records no row twice. With another name, all rows without a request_id are new
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["payload", "payload_file"])]
+    import_id: Option<ImportId>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
@@ -58,7 +57,7 @@ struct PayloadArguments {
     #[arg(long, value_name = "FILE")]
     payload_file: Option<PathBuf>,
     /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
-    /// are kind, trade_id, payload or payload_base64, and optionally request_id
+    /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "kind", "trade_id", "request_id", "certificate_output", "payload_output"
     ])]
@@ -69,8 +68,8 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     if let Some(path) = &arguments.payload.file {
         let connection = arguments.connection.open_connection()?;
         let results_path = arguments.results_output.as_deref();
-        let (meaning, is_json) = (arguments.matching_rows, arguments.record.json);
-        return file::submit_file(path, results_path, meaning, is_json, &connection).await;
+        let (import_id, is_json) = (arguments.import_id.clone(), arguments.record.json);
+        return file::submit_file(path, results_path, import_id, is_json, &connection).await;
     }
     let (Some(kind), Some(trade_id)) = (arguments.kind, &arguments.trade_id) else {
         unreachable!("--kind and --trade-id are required without --file")

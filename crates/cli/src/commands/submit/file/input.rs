@@ -7,22 +7,28 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use kiravale_client::record_file::{FileId, RecordReader, Row, RowError};
+use kiravale_client::record_file::{
+    Import, ImportId, MISSING_ID_MESSAGE, RecordReader, Row, RowError,
+};
 use kiravale_types::RequestId;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
+const MISSING_ID_ADVICE: &str = "give every row one, or pass --import-id NAME with a name that only \
+                                 this set of rows has, such as payments-2027-01";
 
 /// The first errors of a file, and the number of all.
 #[derive(Default)]
 pub struct RowErrors {
     messages: Vec<String>,
     count: u64,
+    has_missing_id: bool,
 }
 
 /// The part of a seekable file from `start_offset`.
 pub struct Input {
     file: File,
     start_offset: u64,
+    import_id: Option<ImportId>,
 }
 
 /// What the first pass over a file finds.
@@ -31,9 +37,7 @@ pub struct CheckedFile {
     pub payload_bytes: u64,
     pub max_payload_bytes: usize,
     pub rows: Vec<RowId>,
-    pub file_id: FileId,
-    /// Whether a conversion of line ends would change the id of a row.
-    pub has_convertible_id: bool,
+    pub import: Option<Import>,
     hasher: RandomState,
 }
 
@@ -48,38 +52,37 @@ pub struct RowId {
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
-pub fn open_seekable_file(path: &Path) -> io::Result<Input> {
+pub fn open_seekable_file(path: &Path, import_id: Option<ImportId>) -> io::Result<Input> {
     let mut file = if path == Path::new("-") {
         io::stdin().as_fd().try_clone_to_owned()?.into()
     } else {
         File::open(path)?
     };
     if file.metadata()?.is_file() {
-        return Ok(Input { start_offset: file.stream_position()?, file });
+        return Ok(Input { start_offset: file.stream_position()?, file, import_id });
     }
     let mut copy = tempfile::tempfile()?;
     io::copy(&mut file, &mut copy)?;
-    Ok(Input { file: copy, start_offset: 0 })
+    Ok(Input { file: copy, start_offset: 0, import_id })
 }
 
 pub fn read_rows(input: &Input) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
     let mut file = input.file.try_clone()?;
     file.seek(SeekFrom::Start(input.start_offset))?;
-    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, file)))
+    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, file), input.import_id.clone()))
 }
 
 /// Fails unless there are rows, and all are valid.
 pub fn check_rows(file: &Input) -> Result<CheckedFile> {
-    let (mut checked, mut errors) = (CheckedFile::default(), RowErrors::default());
+    let import = file.import_id.clone().map(Import::new);
+    let mut checked = CheckedFile { import, ..CheckedFile::default() };
+    let mut errors = RowErrors::default();
     for row in read_rows(file)? {
         match row {
             Ok(row) => {
                 let row_hash = checked.hash_row(&row);
-                let Row { line_number, record, has_derived_id, is_text } = row;
-                checked.file_id.add_row(record.request_id);
-                checked.has_convertible_id |= has_derived_id
-                    && is_text
-                    && b"\r\n".iter().any(|byte| record.payload.contains(byte));
+                checked.import.iter_mut().for_each(|import| import.add_row(&row));
+                let Row { line_number, record, has_derived_id, .. } = row;
                 checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
@@ -112,7 +115,12 @@ impl CheckedFile {
 impl RowErrors {
     pub fn push_error(&mut self, error: &RowError) {
         self.count += 1;
-        if self.messages.len() < MAX_REPORTED_ERROR_COUNT {
+        if error.message == MISSING_ID_MESSAGE {
+            // One option corrects all of these rows, so they must not displace other errors.
+            if !std::mem::replace(&mut self.has_missing_id, true) {
+                self.messages.push(format!("{error}; {MISSING_ID_ADVICE}"));
+            }
+        } else if self.messages.len() < MAX_REPORTED_ERROR_COUNT {
             self.messages.push(error.to_string());
         }
     }

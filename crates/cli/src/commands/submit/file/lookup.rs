@@ -4,11 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kiravale_client::{Error, RecordedRow, RequestOrigin};
+use kiravale_client::Error;
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::limits::MAX_TRADE_ID_BYTES;
-use kiravale_types::row_content::RowContent;
 use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
 
@@ -24,8 +21,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A key that was just registered is refused until the validators have committed its entry.
 const MAX_KEY_REFUSAL_COUNT: u32 = 8;
 
-type Origins = Vec<Option<RequestOrigin>>;
-
 pub struct Lookup<'a> {
     connection: &'a Connection,
     /// Concurrent reads share one read budget, so each response restarts the timeout of all.
@@ -37,69 +32,34 @@ impl<'a> Lookup<'a> {
         Self { connection, progress: Notify::new() }
     }
 
-    /// Returns a position after every entry that is certified so far.
-    pub async fn get_ledger_end(&self) -> Result<Position> {
-        let head = self.retry_read(|| self.connection.client.get_latest_head()).await?;
-        Ok(Position(head.map_or(0, |head| head.header.entry_count)))
-    }
-
-    /// Returns the origins of `request_ids` before `end`, in order.
-    pub async fn find_origins(&self, request_ids: &[RequestId], end: Position) -> Result<Origins> {
-        self.find_requests(request_ids, end).try_concat().await
-    }
-
-    /// Yields the result of [`Self::find_origins`] in pages.
-    pub fn find_requests(
-        &self,
-        request_ids: &[RequestId],
-        end: Position,
-    ) -> impl Stream<Item = Result<Origins>> {
-        read_in_rounds(request_ids, size_of::<RequestId>(), move |it| self.find_chunk(it, end))
-    }
-
-    /// Returns the rows of `trade_ids` before `end` for which `is_selected` holds.
-    pub async fn find_recorded_rows(
-        &self,
-        trade_ids: &[String],
-        end: Position,
-        is_selected: impl Fn(&RecordedRow) -> bool,
-    ) -> Result<Vec<RecordedRow>> {
-        let find_chunk = async |mut trade_ids: &[String]| {
-            let (mut rows, mut start) = (Vec::new(), Position(0));
-            while !trade_ids.is_empty() {
-                let read = || self.connection.client.find_rows(trade_ids, start, end);
-                let page = self.retry_read(read).await?;
-                rows.extend(page.rows.into_iter().filter(&is_selected));
-                trade_ids = trade_ids.get(page.trade_count..).unwrap_or_default();
-                start = page.next_start;
-            }
-            Ok(rows)
-        };
-        read_in_rounds(trade_ids, MAX_TRADE_ID_BYTES, &find_chunk).try_concat().await
-    }
-
-    /// Returns the content of the entry at each of `positions`.
-    pub async fn read_contents(&self, positions: &[Position]) -> Result<Vec<RowContent>> {
-        let read_content = async |&position: &Position| {
-            let certificate =
-                self.retry_read(|| self.connection.client.get_entry(position)).await?;
-            let request = certificate
-                .with_context(|| format!("found no entry at position {position}"))?
-                .entry
-                .request;
-            Ok(RowContent::new(request.get_kind(), request.get_trade_id(), request.get_payload()))
-        };
-        let contents = stream::iter(positions).map(read_content);
-        contents.buffered(CONCURRENT_LOOKUP_COUNT).try_collect().await
-    }
-
-    async fn find_chunk(&self, request_ids: &[RequestId], end: Position) -> Result<Origins> {
-        let mut origins = Vec::new();
-        while let remaining_ids @ [_, ..] = &request_ids[origins.len()..] {
-            let read = || self.connection.client.find_first_requests(remaining_ids, end);
-            origins.extend(self.retry_read(read).await?);
+    /// Returns for each of `request_ids` whether it is recorded so far. Each round of concurrent
+    /// calls is as large as the durations of the earlier ones allow.
+    pub async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Result<Vec<bool>> {
+        if request_ids.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok(origins)
+        let head = self.retry_read(|| self.connection.client.get_latest_head()).await?;
+        let end = Position(head.map_or(0, |head| head.header.entry_count));
+        let mut window = Window::new(MIN_WINDOW_BYTES, CONCURRENT_LOOKUP_COUNT * MAX_LOOKUP_BYTES);
+        let mut results = Vec::new();
+        while let remaining_ids @ [_, ..] = &request_ids[results.len()..] {
+            let max_id_count = window.get_limit_bytes() / size_of::<RequestId>();
+            let round = &remaining_ids[..remaining_ids.len().min(max_id_count)];
+            let started_at = Instant::now();
+            let calls = round.chunks(MAX_LOOKUP_ID_COUNT).map(|chunk| self.find_chunk(chunk, end));
+            results.extend(try_join_all(calls).await?.into_iter().flatten());
+            window.record_response(0, size_of_val(round), started_at.elapsed());
+        }
+        Ok(results)
+    }
+
+    async fn find_chunk(&self, request_ids: &[RequestId], end: Position) -> Result<Vec<bool>> {
+        let mut results = Vec::new();
+        while let remaining_ids @ [_, ..] = &request_ids[results.len()..] {
+            let read = || self.connection.client.find_first_requests(remaining_ids, end);
+            results.extend(self.retry_read(read).await?.iter().map(Option::is_some));
+        }
+        Ok(results)
     }
 
     /// Repeats `read` until the timeout, as a submission is during a mode switch or an outage.
@@ -137,25 +97,4 @@ impl<'a> Lookup<'a> {
         let cause = last_error.map_or_else(String::new, |error| format!(" ({error})"));
         Ok(result.with_context(|| format!("cannot look up the rows{cause}"))??)
     }
-}
-
-/// Yields the results of `read_chunk` for all `items`, in order. Each round of concurrent calls is as
-/// large as the durations of the earlier ones allow.
-fn read_in_rounds<'a, Item, Output, Read: Future<Output = Result<Vec<Output>>>>(
-    items: &'a [Item],
-    item_bytes: usize,
-    read_chunk: impl Fn(&'a [Item]) -> Read + Copy,
-) -> impl Stream<Item = Result<Vec<Output>>> {
-    let window = Window::new(MIN_WINDOW_BYTES, CONCURRENT_LOOKUP_COUNT * MAX_LOOKUP_BYTES);
-    stream::try_unfold((items, window), move |(items, mut window)| async move {
-        if items.is_empty() {
-            return Ok(None);
-        }
-        let (round, items) = items.split_at(items.len().min(window.get_limit_bytes() / item_bytes));
-        let started_at = Instant::now();
-        let pages =
-            try_join_all(round.chunks(MAX_LOOKUP_BYTES / item_bytes).map(read_chunk)).await?;
-        window.record_response(0, round.len() * item_bytes, started_at.elapsed());
-        Ok(Some((pages.into_iter().flatten().collect(), (items, window))))
-    })
 }

@@ -2,7 +2,7 @@
 
 mod input;
 mod lookup;
-mod matches;
+mod row_states;
 mod scheduler;
 mod signer;
 mod window;
@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::record_file::{FileId, Row, RowError};
+use kiravale_client::record_file::{ImportId, Row, RowError};
 use kiravale_client::{Client, Error, Record};
 use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
@@ -24,8 +24,7 @@ use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
 use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file, read_rows};
-use self::matches::Matches;
-pub use self::matches::{AllRowsRecorded, MatchMeaning};
+use self::row_states::RowStates;
 use self::scheduler::{Assignment, Scheduler};
 use self::signer::RunSigner;
 use crate::commands::connection::Connection;
@@ -64,7 +63,6 @@ struct RowJob {
     index: usize,
     record: Record,
     is_recorded: bool,
-    needs_own_record: bool,
     /// Whether a record with other line ends is the same row, and so no conflict.
     ignores_line_ends: bool,
     assignment: Assignment,
@@ -76,25 +74,23 @@ type Outcome = (usize, Assignment, Result<CommitCertificate, Error>);
 pub async fn submit_file(
     path: &Path,
     results_path: Option<&Path>,
-    meaning: Option<MatchMeaning>,
+    import_id: Option<ImportId>,
     is_json: bool,
     connection: &Connection,
 ) -> Result<()> {
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
-    let file = open_seekable_file(path).with_context(|| format!("cannot read {path:?}"))?;
-    let describe_refusal = || format!("{path:?} was not submitted");
-    let checked = check_rows(&file).with_context(describe_refusal)?;
+    let file =
+        open_seekable_file(path, import_id).with_context(|| format!("cannot read {path:?}"))?;
+    let checked = check_rows(&file).with_context(|| format!("{path:?} was not submitted"))?;
     let row_count = checked.rows.len() as u64;
-    let report_refusal = |error: anyhow::Error| {
-        let summary = Summary { row_count, new_count: 0, existing_count: row_count };
-        let output = (is_json && error.is::<AllRowsRecorded>()).then(|| print_json(&summary));
-        output.and_then(Result::err).unwrap_or(error).context(describe_refusal())
-    };
-    let mut matches =
-        Matches::find_rows(connection, &file, &checked, meaning).await.map_err(report_refusal)?;
+    let mut config = connection.config.clone();
+    config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
+    let signer = Arc::new(RunSigner::new(&connection.key));
+    let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
+    let states = RowStates::open_import(connection, &client, &signer, &checked).await?;
     let mut summary = Summary { row_count, ..Summary::default() };
     let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);
-    let result = submit_rows(&file, connection, &checked, &mut matches, |outcome| {
+    let result = submit_rows(&file, connection, &client, &signer, &checked, &states, |outcome| {
         match outcome {
             Ok(result) => {
                 certified_count += 1;
@@ -115,11 +111,6 @@ pub async fn submit_file(
         name = signals.receive_signal() => Err(anyhow!("interrupted by {name}")),
     };
     drop(signals);
-    if result.is_ok() {
-        matches.check_rerun().map_err(report_refusal)?;
-    }
-    // Another file with the same tag may have recorded a row since the look-up.
-    let result = result.and_then(|()| matches.check_ambiguity());
     result.with_context(|| {
         format!(
             "{certified_count} of {row_count} rows are certified; repeating the command records no \
@@ -142,21 +133,18 @@ pub async fn submit_file(
 async fn submit_rows(
     file: &Input,
     connection: &Connection,
+    client: &Client,
+    signer: &RunSigner,
     checked: &CheckedFile,
-    matches: &mut Matches<'_>,
+    states: &RowStates,
     mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
 ) -> Result<()> {
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
-    let mut config = connection.config.clone();
-    config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
-    let signer = Arc::new(RunSigner::new(&connection.key));
-    let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
-    matches.submit_opening_row(connection, &client, file).await?;
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = client.clone_with_home(home)?;
-        tokio::spawn(run_client(client, matches.file_id, rows, outcome_sender.clone()));
+        tokio::spawn(run_client(client, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
     let window_bytes = row_senders.len().min(2)
@@ -174,15 +162,14 @@ async fn submit_rows(
             let checked_hash = checked_rows.next().map(|row| row.row_hash);
             ensure!(checked_hash == Some(checked.hash_row(&row)), FILE_CHANGE_MESSAGE);
             let Row { mut record, is_text, .. } = row;
-            record.request_id = matches.get_request_id(index);
+            record.request_id = states.get_request_id(record.request_id);
             let assignment = scheduler.assign_row(&record);
             let sender = &row_senders[assignment.client_index];
             // A client that has ended has sent its failure, which ends this loop.
             let _ = sender.send(RowJob {
                 index,
                 record,
-                is_recorded: matches.is_recorded(index),
-                needs_own_record: matches.needs_own_record(index),
+                is_recorded: states.is_recorded[index],
                 ignores_line_ends: is_text,
                 assignment,
             });
@@ -193,10 +180,6 @@ async fn submit_rows(
         let outcome = connection.limit_wait(outcomes.recv()).await?;
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
-        if let Ok(certificate) = &outcome {
-            matches.check_certified_row(index, &certificate.entry.request)?;
-            matches.add_certified_row(index, &certificate.entry.request);
-        }
         handle_outcome(match outcome {
             Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
                 line: line_number,
@@ -213,7 +196,7 @@ async fn submit_rows(
         progress_bar.inc(1);
     }
     ensure!(checked_rows.len() == 0, FILE_CHANGE_MESSAGE);
-    matches.check_duplicates(connection, file).await
+    Ok(())
 }
 
 /// Returns each client's home validator. A small file uses only the default one.
@@ -232,39 +215,34 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
 /// It ends at the first failure other than a conflict, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
-    file_id: FileId,
     mut rows: mpsc::UnboundedReceiver<RowJob>,
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
     loop {
         let outcome: Outcome = tokio::select! {
-            biased;
-            Some(outcome) = submissions.next() => outcome,
-            Some(job) = rows.recv() => {
-                let RowJob { index, record, is_recorded, ignores_line_ends, assignment, .. } = job;
-                let text_record = ignores_line_ends.then(|| record.clone());
-                let result = match job.needs_own_record {
-                    true => client.start_own_row_submission(record, file_id).await,
-                    false => client.start_row_submission(record, file_id, is_recorded).await,
-                };
-                match result {
-                    Ok(submission) => {
-                        let submission = submission.map(|it| ignore_line_ends(it, text_record));
-                        submissions.push(submission.map(move |it| (index, assignment, it)));
-                        continue;
-                    }
-                    Err(error) => {
-                        // An earlier row's outcome may name the cause.
-                        while let Some(Some(it)) = unconstrained(submissions.next()).now_or_never() {
-                            let _ = outcomes.send(it);
+                    biased;
+                    Some(outcome) = submissions.next() => outcome,
+                    Some(job) = rows.recv() => {
+                        let RowJob { index, record, is_recorded, ignores_line_ends, assignment } = job;
+                        let text_record = ignores_line_ends.then(|| record.clone());
+        match client.start_row_submission(record, is_recorded).await {
+                            Ok(submission) => {
+                                let submission = submission.map(|it| ignore_line_ends(it, text_record));
+                                submissions.push(submission.map(move |it| (index, assignment, it)));
+                                continue;
+                            }
+                            Err(error) => {
+                                // An earlier row's outcome may name the cause.
+                                while let Some(Some(it)) = unconstrained(submissions.next()).now_or_never() {
+                                    let _ = outcomes.send(it);
+                                }
+                                (index, assignment, Err(error))
+                            }
                         }
-                        (index, assignment, Err(error))
                     }
-                }
-            }
-            else => return,
-        };
+                    else => return,
+                };
         let is_recorded = matches!(outcome.2, Ok(_) | Err(Error::Conflict(_)));
         if outcomes.send(outcome).is_err() || !is_recorded {
             return;

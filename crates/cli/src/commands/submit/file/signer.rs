@@ -18,6 +18,10 @@ impl RunSigner {
         Self { key: RandomizedKey::new(key), prefixes: Mutex::default() }
     }
 
+    pub fn has_signature(&self, signature: &Signature) -> bool {
+        self.prefixes.lock().contains(&get_prefix(signature))
+    }
+
     /// Returns whether this signer has made `signature`, and forgets it.
     pub fn take_signature(&self, signature: &Signature) -> bool {
         self.prefixes.lock().remove(&get_prefix(signature))
