@@ -83,7 +83,7 @@ fn create_stopped_cluster() -> Workspace {
     workspace
 }
 
-fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     let read_path = |path: PathBuf| match path.is_dir() {
         true => read_files(&path),

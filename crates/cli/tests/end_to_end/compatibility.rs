@@ -17,6 +17,7 @@ use crate::support::{EXECUTABLE, TIMEOUT, Workspace, assert_contains, lock_clust
 
 pub const FIRST_RELEASE: &str = "0.1.0";
 pub const SECOND_RELEASE: &str = "0.2.0";
+pub const THIRD_RELEASE: &str = "0.3.0";
 const GENESIS: &str = "--genesis cluster/genesis.json";
 const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
 /// Submitted by two keys of one member. The first release recorded it for each.
@@ -90,7 +91,7 @@ fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
 
 #[test]
 fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
-    [FIRST_RELEASE, SECOND_RELEASE].into_iter().for_each(verify_files_offline);
+    [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE].into_iter().for_each(verify_files_offline);
 }
 
 fn verify_files_offline(release: &str) {
@@ -114,7 +115,8 @@ fn verify_files_offline(release: &str) {
 #[tokio::test]
 async fn released_validators_that_were_killed_under_load_resume_without_loss() -> Result<()> {
     resume_cluster(FIRST_RELEASE).await?;
-    resume_cluster(SECOND_RELEASE).await
+    resume_cluster(SECOND_RELEASE).await?;
+    resume_cluster(THIRD_RELEASE).await
 }
 
 async fn resume_cluster(release: &str) -> Result<()> {
@@ -155,7 +157,8 @@ async fn resume_cluster(release: &str) -> Result<()> {
 #[tokio::test]
 async fn released_backup_restores_and_can_be_extended() -> Result<()> {
     restore_and_extend_backup(FIRST_RELEASE, 11).await?;
-    restore_and_extend_backup(SECOND_RELEASE, 24).await
+    restore_and_extend_backup(SECOND_RELEASE, 24).await?;
+    restore_and_extend_backup(THIRD_RELEASE, 24).await
 }
 
 async fn restore_and_extend_backup(release: &str, entry_count: u64) -> Result<()> {

@@ -16,6 +16,7 @@ mod injected_faults;
 mod loaded_cluster;
 mod local_cluster;
 mod member_workflow;
+mod migration;
 mod second_process;
 mod setup_files;
 mod slow_consumers;

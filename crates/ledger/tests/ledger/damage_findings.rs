@@ -9,7 +9,7 @@ use crate::file_editor::overwrite_bytes;
 use crate::repair::repair_ledger;
 use crate::support::*;
 
-const CHECKPOINT_DOMAIN: &str = "kiravale/ledger-checkpoint/v3";
+const CHECKPOINT_DOMAIN: &str = "kiravale/ledger-checkpoint/v4";
 const CERTIFICATE_RECORD_BYTES: usize = 4449;
 
 #[test]
