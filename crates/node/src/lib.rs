@@ -13,12 +13,13 @@ mod storage;
 mod sync;
 mod wiring;
 
-#[cfg(feature = "fault-injection")]
-pub use api::FalseHistorySettings;
 pub use common::config::NodeConfig;
 pub use common::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
+pub use common::false_history::FalseHistorySettings;
+#[cfg(feature = "fault-injection")]
 pub use common::faults::FaultSettings;
+pub use common::process_limits::raise_open_file_limit;
 pub use monitoring::serve_plain_http;
 pub use operator::backup::{
     ConfigSource, RestoreReport, check_ledger_complete, create_backup, is_finished_backup,
@@ -29,6 +30,4 @@ pub use operator::reconstruction::reconstruct_vote_log;
 pub use storage::data_directory::{DataDirectory, init_data_directory};
 pub use storage::directory_lock::DirectoryLock;
 pub use wiring::node::Node;
-pub use wiring::process::{
-    LoggedFailure, RunOptions, disable_core_dumps, raise_open_file_limit, run_node,
-};
+pub use wiring::process::{LoggedFailure, RunOptions, disable_core_dumps, run_node};

@@ -15,7 +15,7 @@ use super::Handlers;
 use super::authentication::Caller;
 use super::governance::KeyRefusal;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
-use crate::monitoring::{AdmissionOutcome, Stage};
+use crate::common::metrics::{AdmissionOutcome, Stage};
 
 /// An admitted request is answered after this long at the latest. It is twice the time within
 /// which commits resume, and it covers requests that a block received by catch-up has skipped.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Handlers;
 use super::session::{Decision, Notice, NoticeSender, Ticket};
-use crate::monitoring::AdmissionOutcome;
+use crate::common::metrics::AdmissionOutcome;
 
 const TRANSIT_PERMIT_COUNT: usize = MAX_TRANSIT_BYTES + MAX_REQUEST_BYTES;
 

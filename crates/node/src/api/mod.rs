@@ -18,6 +18,7 @@ mod http2;
 mod limits;
 mod listener;
 mod pending;
+mod readiness;
 mod reads;
 mod routing;
 mod session;
@@ -43,15 +44,16 @@ use self::flow_control::FlowControl;
 use self::governance::Authority;
 pub(crate) use self::listener::accept_stream;
 use self::pending::PendingTable;
-pub use self::reads::ReadLimits;
+pub(crate) use self::readiness::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use self::reads::ReadResources;
-#[cfg(any(test, feature = "fault-injection"))]
-pub use self::reads::false_history::FalseHistorySettings;
 use self::uploads::Uploads;
 use crate::common::clock::WallClock;
+use crate::common::config::ReadLimits;
 use crate::common::core_handle::CoreHandle;
+#[cfg(any(test, feature = "fault-injection"))]
+use crate::common::false_history::FalseHistorySettings;
 use crate::common::verification::VerificationPool;
-use crate::monitoring::check_readiness;
+use crate::storage::ledger_thread::LedgerObserver;
 use crate::sync::catch_up::Responder;
 
 /// What the API needs from the rest of the validator.
@@ -152,16 +154,6 @@ impl Api {
         self.0.flow_control.get_statistics()
     }
 
-    /// Applies the registry of `state`, the new head's, and closes the connections of revoked keys.
-    pub fn notify_state(&self, state: Arc<ChainState>) {
-        self.0.authority.set_state(state);
-    }
-
-    /// Announces `committee`, the successor of this validator's set, to every caller.
-    pub fn notify_next_set(&self, committee: Arc<Committee>) {
-        self.0.authority.set_newest_set(committee);
-    }
-
     /// Waits for [`Api::notify_next_set`].
     pub async fn wait_for_next_set(&self) {
         self.0.authority.wait_for_set_after(self.0.context.committee.get_number()).await;
@@ -187,19 +179,6 @@ impl Api {
         let _ = self.0.catch_up_server.set(server);
     }
 
-    /// Answers the requests that `blocks` record or skip. The ledger reader must show `head`,
-    /// which covers them.
-    pub fn notify_committed(&self, head: &Arc<CertifiedHead>, blocks: &[Arc<LedgerBlock>]) {
-        self.0.pending.resolve_blocks(blocks, head, &self.0.context.core.metrics);
-        self.0.head_changes.send_replace(());
-    }
-
-    /// Reports that catch-up advanced the head. The ledger reader must show the new head.
-    pub fn notify_caught_up(&self) {
-        self.0.caught_up.notify_one();
-        self.0.head_changes.send_replace(());
-    }
-
     /// Answers requests that the lane did not admit (L5).
     pub fn notify_refused(&self, requests: Vec<Request>, reason: RefusalReason) {
         for request in requests {
@@ -217,6 +196,26 @@ impl Api {
     #[cfg(any(test, feature = "fault-injection"))]
     pub fn set_false_history(&self, settings: Option<FalseHistorySettings>) {
         self.0.reads.false_history.set_settings(settings);
+    }
+}
+
+impl LedgerObserver for Api {
+    fn notify_state(&self, state: Arc<ChainState>) {
+        self.0.authority.set_state(state);
+    }
+
+    fn notify_next_set(&self, committee: Arc<Committee>) {
+        self.0.authority.set_newest_set(committee);
+    }
+
+    fn notify_committed(&self, head: &Arc<CertifiedHead>, blocks: &[Arc<LedgerBlock>]) {
+        self.0.pending.resolve_blocks(blocks, head, &self.0.context.core.metrics);
+        self.0.head_changes.send_replace(());
+    }
+
+    fn notify_caught_up(&self) {
+        self.0.caught_up.notify_one();
+        self.0.head_changes.send_replace(());
     }
 }
 

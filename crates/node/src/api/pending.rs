@@ -10,7 +10,7 @@ use kiravale_types::{CertifiedHead, Position, Request, RequestKey};
 use parking_lot::Mutex;
 
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
-use crate::monitoring::EventMetrics;
+use crate::common::metrics::EventMetrics;
 
 /// Every operation on a key scans its waiters, also on the thread that appends blocks.
 const MAX_WAITER_COUNT: usize = 64;

@@ -19,7 +19,7 @@ use super::authentication::Caller;
 use super::grpc::encode_refusal;
 use super::limits::{Connection, RetainedBytes};
 use super::reads::{ReplyCharge, ReplyKind, ReplyQueue};
-use crate::monitoring::{AdmissionOutcome, Stage};
+use crate::common::metrics::{AdmissionOutcome, Stage};
 
 /// The most request bytes of one session without an outcome.
 const MAX_SESSION_BYTES: usize = 16 << 20;

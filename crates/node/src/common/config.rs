@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::api::ReadLimits;
-
 /// Under 1% of a core, and one pass over 2 TB in six days.
 const DEFAULT_SCRUB_MB_S: u32 = 4;
 /// Too low a value wastes capacity. Too high a one lets votes wait in the queue of the link.
@@ -43,6 +41,15 @@ pub struct NodeConfig {
     /// too far ahead to wait for. It is off by default because it makes every later timestamp wrong
     /// by as much (`journal/ledger-time.md`).
     pub ledger_time_offset_s: Option<u32>,
+}
+
+/// The rates of the budget, both positive.
+#[derive(Debug, Clone, Copy)]
+pub struct ReadLimits {
+    /// For one key.
+    pub key_mbit_s: u32,
+    /// For all bulk reads together.
+    pub total_mbit_s: u32,
 }
 
 impl NodeConfig {

@@ -12,9 +12,8 @@ use kiravale_types::{Height, Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
+use crate::common::metrics::EventMetrics;
 use crate::common::queue::WorkQueue;
-use crate::monitoring::EventMetrics;
-use crate::peers::input::InputPermit;
 
 /// A handle to the thread of the consensus core. No method blocks.
 #[derive(Clone)]
@@ -56,6 +55,28 @@ pub(crate) struct QueuedEvent {
     pub is_deferred: bool,
     /// For an event from a peer, its share of that peer's input limit.
     pub _permit: Option<InputPermit>,
+}
+
+/// A frame's share of its peer's quota, until the core has handled the frame.
+pub(crate) struct InputPermit {
+    pub _permit: OwnedSemaphorePermit,
+    /// For a batch, its arrival and where its wait is recorded.
+    pub measurement: Option<(Instant, Arc<Mutex<Duration>>)>,
+}
+
+impl From<OwnedSemaphorePermit> for InputPermit {
+    fn from(permit: OwnedSemaphorePermit) -> Self {
+        Self { _permit: permit, measurement: None }
+    }
+}
+
+impl Drop for InputPermit {
+    fn drop(&mut self) {
+        if let Some((received_at, backlog)) = &self.measurement {
+            let mut backlog = backlog.lock();
+            *backlog = received_at.elapsed().max(*backlog);
+        }
+    }
 }
 
 impl CoreHandle {

@@ -6,7 +6,6 @@ use std::path::Path;
 use anyhow::Result;
 use kiravale_consensus::{Adversary, Behavior, Config};
 use kiravale_ledger::DiskFaults;
-use kiravale_network::Transport;
 use kiravale_network::emulation::NetworkConditions;
 use kiravale_types::ValidatorIndex;
 use kiravale_types::encoding::{format_json, parse_json};
@@ -14,7 +13,7 @@ use kiravale_types::text_file::parse_text_file;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::api::{Api, FalseHistorySettings};
+use super::false_history::FalseHistorySettings;
 
 /// Every fault of one validator. It reads them from [`FaultSettings::FILE_NAME`] in its data
 /// directory at start and on SIGUSR1. The default, like an absent file, has none.
@@ -82,27 +81,6 @@ impl CoreFaults {
         let settings = self.settings.borrow_and_update();
         if settings.has_changed() {
             self.adversary.set_behavior(settings.behavior.clone());
-        }
-    }
-}
-
-/// Applies the current settings to `transport` and `api`, and returns a task that applies each
-/// later change.
-pub(crate) fn apply_fault_changes(
-    mut settings: watch::Receiver<FaultSettings>,
-    transport: Transport,
-    api: Api,
-) -> impl Future<Output = ()> {
-    let apply_settings = move |settings: &FaultSettings| {
-        transport.get_emulator().set_conditions(&settings.network);
-        transport.set_address_overrides(&settings.peer_addresses);
-        api.set_false_replies(settings.sends_false_replies);
-        api.set_false_history(settings.false_history.clone());
-    };
-    apply_settings(&settings.borrow_and_update());
-    async move {
-        while settings.changed().await.is_ok() {
-            apply_settings(&settings.borrow_and_update());
         }
     }
 }

@@ -3,8 +3,13 @@
 pub mod clock;
 pub mod config;
 pub mod core_handle;
+#[cfg(any(test, feature = "fault-injection"))]
+pub mod false_history;
 #[cfg(feature = "fault-injection")]
 pub mod faults;
 pub mod logging;
+pub mod membership;
+pub mod metrics;
+pub mod process_limits;
 pub mod queue;
 pub mod verification;

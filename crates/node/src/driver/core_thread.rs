@@ -21,8 +21,8 @@ use crate::common::clock::WallClock;
 use crate::common::core_handle::{CoreHandle, QueuedEvent};
 #[cfg(feature = "fault-injection")]
 use crate::common::faults::CoreFaults;
+use crate::common::metrics::Stage;
 use crate::common::verification::VerificationPool;
-use crate::monitoring::Stage;
 use crate::storage::ledger_thread::{LedgerCommand, LedgerQueue};
 use crate::storage::log_thread::{LogCommand, LogQueue};
 use crate::sync::catch_up::CatchUpGoal;

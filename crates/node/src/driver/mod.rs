@@ -13,15 +13,3 @@
 
 pub mod core_thread;
 mod stage_trace;
-
-/// A third of the default scheduling weight, so that other programs cannot starve a ledger check.
-const LOW_PRIORITY_NICE_VALUE: i32 = 5;
-
-/// Lowers the CPU and I/O priority of the calling thread. Only Linux has a priority per thread.
-pub fn lower_thread_priority() {
-    if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(LOW_PRIORITY_NICE_VALUE)
-    {
-        tracing::warn!(%error, "cannot lower the priority of a background thread");
-    }
-}

@@ -123,8 +123,8 @@ mod tests {
     use crate::NodeConfig;
     use crate::api::{Api, ApiContext};
     use crate::common::clock::WallClock;
+    use crate::common::membership::create_client;
     use crate::common::verification::VerificationPool;
-    use crate::membership::create_client;
     use crate::storage::ledger_thread::{
         LedgerCommand, LedgerQueue, LedgerThread, run_append_thread,
     };
@@ -162,7 +162,7 @@ mod tests {
             is_follower: true,
             ledger,
             core: core.clone(),
-            api: api.clone(),
+            observer: Arc::new(api.clone()),
             append_jobs,
             log_pruners,
             checks,
@@ -174,7 +174,13 @@ mod tests {
         let (thread_queue, thread_jobs) = (queue.clone(), jobs.clone());
         let (thread_api, thread_core) = (api.clone(), core.clone());
         let ledger_thread = thread::spawn(move || ledger_thread.run(&thread_queue));
-        thread::spawn(move || run_append_thread(&thread_jobs, &thread_api));
+        thread::spawn(move || {
+            run_append_thread(
+                &thread_jobs,
+                &thread_api,
+                &thread_api.get_context().core.metrics.stages,
+            )
+        });
         thread::spawn(move || follower.run(&thread_core));
 
         let sign_record =

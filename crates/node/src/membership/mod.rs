@@ -20,11 +20,9 @@ mod voting_preconditions;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Event, Message};
 use kiravale_network::Channel;
-use kiravale_types::{Committee, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, ValidatorIndex};
 use tokio::time::sleep;
 
 pub(crate) use self::follower::{Follower, build_follower_status};
@@ -48,11 +46,6 @@ pub(crate) struct SetWatcher {
     pub voting_index: Option<ValidatorIndex>,
     /// For a follower, whether it will vote once its ledger reaches `committee`.
     pub is_waiting_to_vote: bool,
-}
-
-/// Returns a client that calls the validators of `consortium` with a validator's key.
-pub(crate) fn create_client(consortium: Arc<Consortium>, key: &SecretKey) -> Result<Client> {
-    Ok(Client::new(consortium, Arc::new(key.clone()), ClientConfig::default())?)
 }
 
 impl SetWatcher {

@@ -3,18 +3,14 @@
 //! Gauges are read from the published status when they are scraped. Only [`EventMetrics`] are
 //! updated by the validator's threads.
 
-mod admission_metrics;
-mod event_metrics;
 mod http_server;
 mod progress;
 mod scrape;
-mod stages;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
-use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, Result};
@@ -24,21 +20,15 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use kiravale_consensus::{Phase, RefusalReason, Status};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub(crate) use self::admission_metrics::AdmissionOutcome;
-pub(crate) use self::event_metrics::EventMetrics;
 pub use self::http_server::serve_plain_http;
 pub(crate) use self::progress::ProgressProbes;
-pub(crate) use self::stages::{Stage, StageMetrics};
 use crate::api::Api;
 use crate::membership::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
-/// The default lifetime of a request, which then expires on arrival.
-pub(crate) const MAX_LEDGER_TIME_LEAD: Duration = Duration::from_secs(300);
 
 /// The state that the endpoints read. It outlives the validator's instances.
 #[derive(Clone)]
@@ -60,28 +50,6 @@ pub(crate) struct Attachment(Monitor);
 pub(crate) struct MonitoringServer {
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<thread::JoinHandle<()>>,
-}
-
-/// Returns why clients should use another validator now. A full window is no such reason: it
-/// passes within a round trip, and a load balancer would move the overload to the next validator.
-pub(crate) fn check_readiness(
-    status: &Status,
-    ledger_time_lead: Duration,
-) -> Result<(), &'static str> {
-    // Without a quorum the estimates are old, and a pause before their receipt may have skewed them.
-    if status.has_wrong_clock && status.refusal != Some(RefusalReason::NoQuorum) {
-        return Err("its clock or its ledger_time_offset_s is over 10 s from that of its peers");
-    }
-    if ledger_time_lead > MAX_LEDGER_TIME_LEAD {
-        return Err("ledger time is over 5 minutes ahead of its clock");
-    }
-    match (status.phase, status.refusal) {
-        (Phase::Starting, _) => Err("starting"),
-        (Phase::Rejoining, _) => Err("rejoining after state loss"),
-        (Phase::Voting, Some(RefusalReason::NotReady)) => Err("catching up or stopping"),
-        (Phase::Voting, Some(RefusalReason::NoQuorum)) => Err("no quorum is reachable"),
-        (Phase::Voting, Some(RefusalReason::WindowFull) | None) | (Phase::Replica, _) => Ok(()),
-    }
 }
 
 impl Monitor {
@@ -176,21 +144,5 @@ async fn get_readiness(State(monitor): State<Monitor>) -> (StatusCode, String) {
     match monitor.check_readiness() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn readiness_blames_no_clock_without_a_quorum() {
-        let status = Status {
-            phase: Phase::Voting,
-            refusal: Some(RefusalReason::NoQuorum),
-            has_wrong_clock: true,
-            ..Status::default()
-        };
-        assert_eq!(check_readiness(&status, Duration::ZERO), Err("no quorum is reachable"));
     }
 }

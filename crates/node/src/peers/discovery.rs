@@ -13,7 +13,7 @@ use kiravale_network::SetExchange;
 use kiravale_types::{Committee, PublicKey, SecretKey, ValidatorIndex};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use crate::membership::create_client;
+use crate::common::membership::create_client;
 use crate::storage::data_directory::read_next_key;
 use crate::{DataDirectory, NodeConfig};
 

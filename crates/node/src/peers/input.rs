@@ -8,11 +8,10 @@ use kiravale_consensus::{Event, Message, decode_lane_frame};
 use kiravale_network::{Channel, FrameHandler};
 use kiravale_types::encoding::decode;
 use kiravale_types::{DecodeError, ValidatorIndex};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::common::core_handle::CoreHandle;
-use crate::monitoring::Stage;
+use crate::common::core_handle::{CoreHandle, InputPermit};
+use crate::common::metrics::Stage;
 use crate::sync::catch_up::BulkRouter;
 
 /// The input that one connection may have waiting for the core. Past it the connection is not
@@ -30,13 +29,6 @@ pub struct PeerInput {
     bulk_router: BulkRouter,
     message_limit: InputLimit,
     batch_limit: InputLimit,
-}
-
-/// A frame's share of its peer's quota, until the core has handled the frame.
-pub(crate) struct InputPermit {
-    _permit: OwnedSemaphorePermit,
-    /// For a batch, its arrival and where its wait is recorded.
-    measurement: Option<(Instant, Arc<Mutex<Duration>>)>,
 }
 
 /// A frame takes one permit, plus one per `bytes_per_permit`.
@@ -118,21 +110,6 @@ impl FrameHandler for PeerInput {
     fn record_send_delay(&self, channel: Channel, delay: Duration) {
         let stage = if channel == Channel::Control { Stage::ControlSend } else { Stage::LaneSend };
         self.core.metrics.stages.record_stage(stage, delay);
-    }
-}
-
-impl From<OwnedSemaphorePermit> for InputPermit {
-    fn from(permit: OwnedSemaphorePermit) -> Self {
-        Self { _permit: permit, measurement: None }
-    }
-}
-
-impl Drop for InputPermit {
-    fn drop(&mut self) {
-        if let Some((received_at, backlog)) = &self.measurement {
-            let mut backlog = backlog.lock();
-            *backlog = received_at.elapsed().max(*backlog);
-        }
     }
 }
 

@@ -5,14 +5,15 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::{BuildId, Event};
-use kiravale_ledger::{ImportError, Ledger, LedgerSyncer, LogPruner, PendingCommit, VerifiedRange};
+use kiravale_ledger::{
+    ImportError, Ledger, LedgerBlock, LedgerSyncer, LogPruner, PendingCommit, VerifiedRange,
+};
 use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest};
 use tokio::sync::oneshot;
 
-use crate::api::Api;
 use crate::common::core_handle::CoreHandle;
+use crate::common::metrics::{Stage, StageMetrics};
 use crate::common::queue::WorkQueue;
-use crate::monitoring::Stage;
 
 /// Imports that follow one another within this time share an fsync.
 const IMPORT_GAP: Duration = Duration::from_millis(2);
@@ -23,6 +24,18 @@ const MAX_APPEND_JOB_COUNT: usize = 16;
 
 /// The core's windows bound its length: the core waits for the result of each build.
 pub type LedgerQueue = WorkQueue<LedgerCommand>;
+
+/// Hears of each change of the ledger's head, after readers see it. No method may block.
+pub trait LedgerObserver: Send + Sync {
+    /// `state` is that of the new head.
+    fn notify_state(&self, state: Arc<ChainState>);
+    /// The head is the seal that starts `committee`.
+    fn notify_next_set(&self, committee: Arc<Committee>);
+    /// The core has committed `blocks`, which `head` covers.
+    fn notify_committed(&self, head: &Arc<CertifiedHead>, blocks: &[Arc<LedgerBlock>]);
+    /// Catch-up has advanced the head.
+    fn notify_caught_up(&self);
+}
 
 /// Work that is ordered with respect to the ledger's commits.
 pub enum LedgerCommand {
@@ -59,7 +72,7 @@ pub enum AppendJob {
 pub struct LedgerThread {
     pub ledger: Ledger,
     pub core: CoreHandle,
-    pub api: Api,
+    pub observer: Arc<dyn LedgerObserver>,
     pub append_jobs: Arc<WorkQueue<AppendJob>>,
     pub log_pruners: Arc<WorkQueue<Pruning>>,
     /// The `reread_number` of each requested check.
@@ -130,7 +143,7 @@ impl LedgerThread {
                 if self.ledger.get_chain_state().header.height > height {
                     imported_at.get_or_insert_with(Instant::now);
                     // Readers see the blocks already, so revocations must not wait for the sync.
-                    self.api.notify_state(self.ledger.get_chain_state());
+                    self.observer.notify_state(self.ledger.get_chain_state());
                 }
             }
             LedgerCommand::Discard(hashes) => self.ledger.discard_blocks(&hashes),
@@ -154,8 +167,12 @@ impl LedgerThread {
         }
         let head = self.ledger.get_head().expect("an import has set the head");
         self.core.push_event(Event::CaughtUp(head, self.ledger.get_chain_state()));
-        publish_registry(&self.api, self.ledger.get_chain_state(), self.ledger.find_next_set()?);
-        self.api.notify_caught_up();
+        publish_registry(
+            &*self.observer,
+            self.ledger.get_chain_state(),
+            self.ledger.find_next_set()?,
+        );
+        self.observer.notify_caught_up();
         Ok(())
     }
 
@@ -171,22 +188,29 @@ impl LedgerThread {
 }
 
 /// Performs `jobs` in order until the queue is closed.
-pub fn run_append_thread(jobs: &WorkQueue<AppendJob>, api: &Api) -> io::Result<()> {
-    let result = perform_append_jobs(jobs, api);
+pub fn run_append_thread(
+    jobs: &WorkQueue<AppendJob>,
+    observer: &dyn LedgerObserver,
+    stages: &StageMetrics,
+) -> io::Result<()> {
+    let result = perform_append_jobs(jobs, observer, stages);
     // Dropping the remaining callbacks ends `wait_for_appends`.
     jobs.close();
     jobs.take_all(None);
     result
 }
 
-fn perform_append_jobs(jobs: &WorkQueue<AppendJob>, api: &Api) -> io::Result<()> {
-    let stages = &api.get_context().core.metrics.stages;
+fn perform_append_jobs(
+    jobs: &WorkQueue<AppendJob>,
+    observer: &dyn LedgerObserver,
+    stages: &StageMetrics,
+) -> io::Result<()> {
     while let Some(job) = jobs.take_first(None) {
         match job {
             AppendJob::Append(commit, head, committed_at) => {
                 let appended = commit.append_blocks()?;
-                publish_registry(api, appended.chain_state, appended.next_set);
-                api.notify_committed(&head, &appended.blocks);
+                publish_registry(observer, appended.chain_state, appended.next_set);
+                observer.notify_committed(&head, &appended.blocks);
                 stages.record_stage(Stage::IngressAppend, committed_at.elapsed());
             }
             AppendJob::Notify(callback) => callback(),
@@ -195,10 +219,14 @@ fn perform_append_jobs(jobs: &WorkQueue<AppendJob>, api: &Api) -> io::Result<()>
     Ok(())
 }
 
-fn publish_registry(api: &Api, state: Arc<ChainState>, next_set: Option<Arc<Committee>>) {
-    api.notify_state(state);
+fn publish_registry(
+    observer: &dyn LedgerObserver,
+    state: Arc<ChainState>,
+    next_set: Option<Arc<Committee>>,
+) {
+    observer.notify_state(state);
     if let Some(next_set) = next_set {
-        api.notify_next_set(next_set);
+        observer.notify_next_set(next_set);
     }
 }
 

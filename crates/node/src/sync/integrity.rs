@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::DataDirectory;
 use crate::common::core_handle::CoreHandle;
+use crate::common::process_limits::lower_thread_priority;
 use crate::common::queue::WorkQueue;
 use crate::storage::identity_files::IdentityFiles;
 use crate::storage::log_thread::LogQueue;
@@ -98,7 +99,7 @@ impl IntegrityContext {
 
     /// Answers each `CheckLedger`. One check answers all the requests that precede its start.
     pub fn run_check_thread(&self) -> io::Result<()> {
-        crate::driver::lower_thread_priority();
+        lower_thread_priority();
         let mut last_reread = None;
         while let Some(numbers) = self.checks.take_all(None) {
             let Some(&number) = numbers.last() else { continue };
@@ -124,7 +125,7 @@ impl IntegrityContext {
 
     /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
     pub fn run_scrub_thread(&self, lost_positions: Option<Range<Position>>) -> io::Result<()> {
-        crate::driver::lower_thread_priority();
+        lower_thread_priority();
         let mut checker = self.reader.create_checker(Scrubber {
             repairer: Repairer { context: self, bytes_per_s: f64::INFINITY, report: None },
             watcher: self.create_checker(URGENT_BYTES_PER_S),

@@ -7,13 +7,14 @@ use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::{Context, Result};
-use rustix::process::{DumpableBehavior, Resource, Rlimit};
+use rustix::process::DumpableBehavior;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
 use tracing::Level;
 
 use crate::Node;
 use crate::common::logging::{close_log, start_log};
+use crate::common::process_limits::raise_open_file_limit;
 
 /// A stop that takes longer has a hung thread. Ending without it is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -98,17 +99,6 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
     }
     tracing::info!("validator stopped");
     Ok(())
-}
-
-/// Raises this process's soft limit of open files to the hard limit. Children inherit it.
-pub fn raise_open_file_limit() {
-    let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
-    // Some systems refuse an unlimited soft limit. The old limit then applies.
-    let _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}
-
-pub(crate) fn get_open_file_limit() -> usize {
-    rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 /// Keeps the keys in this process out of core dumps. `RLIMIT_CORE` does not: the kernel ignores it

@@ -35,7 +35,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::body::Call;
 use super::authentication::Caller;
-use crate::wiring::process::get_open_file_limit;
+use crate::common::process_limits::get_open_file_limit;
 
 /// Four connections for each of 2,000 member systems.
 const MAX_AUTHENTICATED_COUNT: usize = 8192;

@@ -16,20 +16,12 @@ use tokio::time::{Instant, sleep_until};
 use super::fair_share::FairShare;
 use crate::api::authentication::Caller;
 use crate::api::limits::GroupId;
+use crate::common::config::ReadLimits;
 
 /// The unused time that a budget saves for a later burst.
 const BURST_DURATION: Duration = Duration::from_millis(250);
 /// Replies are paid for in parts of this size, so that small ones rarely wait behind bulk reads.
 const MAX_REPLY_DEBT_BYTES: i64 = 1 << 20;
-
-/// The rates of the budget, both positive.
-#[derive(Debug, Clone, Copy)]
-pub struct ReadLimits {
-    /// For one key.
-    pub key_mbit_s: u32,
-    /// For all bulk reads together.
-    pub total_mbit_s: u32,
-}
 
 pub(super) struct ReadBudget {
     limits: ReadLimits,

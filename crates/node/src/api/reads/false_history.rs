@@ -3,30 +3,17 @@
 
 use std::fs::OpenOptions;
 use std::io::Write;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use kiravale_types::receipt::{ReadReceipt, ServedContent, ServedEntry, ServedRange};
 use kiravale_types::{Digest, Entry, Position, PublicKey, Request};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+
+use crate::common::false_history::FalseHistorySettings;
 
 /// The shortest time between two lines of the log.
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Which reads a validator falsifies.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct FalseHistorySettings {
-    /// The first position at which the served history diverges.
-    pub start: Position,
-    /// The callers that get the false history, or `None` for all.
-    pub readers: Option<Vec<PublicKey>>,
-    /// A file to which it appends the time of false responses, in microseconds since the Unix
-    /// epoch, one per line.
-    pub log_path: Option<PathBuf>,
-}
 
 #[derive(Default)]
 pub(in crate::api) struct FalseHistory(Mutex<State>);

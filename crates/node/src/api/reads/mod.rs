@@ -32,7 +32,6 @@ use kiravale_types::{
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-pub use self::budget::ReadLimits;
 use self::budget::{ReadBudget, ReadClass, Reservation};
 pub(super) use self::budget::{ReplyCharge, ReplyKind};
 pub(super) use self::evidence::EvidenceRefusal;
@@ -42,6 +41,7 @@ pub(super) use self::timeline::TimelineQuery;
 use self::timeline::Timelines;
 use super::Handlers;
 use super::authentication::Caller;
+use crate::common::config::ReadLimits;
 
 /// The request bytes of one range, which holds at least one entry.
 const MAX_RANGE_BYTES: u64 = 1 << 20;

@@ -8,7 +8,7 @@ use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{EntryKind, Request, Signature, ValidatorIndex};
 
 use super::cluster::{Cluster, wait_for, wait_until};
-use crate::monitoring::AdmissionOutcome;
+use crate::common::metrics::AdmissionOutcome;
 
 fn get_count(cluster: &Cluster, outcome: AdmissionOutcome) -> u64 {
     let contexts = cluster.validators.iter().map(|validator| validator.api.get_context());

@@ -16,7 +16,7 @@ use kiravale_types::{
 };
 
 use crate::common::core_handle::QueuedEvent;
-use crate::monitoring::{Stage, StageMetrics};
+use crate::common::metrics::{Stage, StageMetrics};
 
 /// The most traced blocks, and the most traced batches of one lane. The oldest is dropped.
 const MAX_TRACE_COUNT: usize = 256;

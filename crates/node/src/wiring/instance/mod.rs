@@ -22,19 +22,20 @@ pub(crate) use self::listeners::bind_listeners;
 use self::listeners::{try_bind_listeners, wait_for_listeners};
 use self::resources::{open_ledger, open_trade_index, open_vote_log, upgrade_unused_log};
 use self::threads::Worker;
+#[cfg(feature = "fault-injection")]
+use super::faults::apply_fault_changes;
 use crate::DataDirectory;
 use crate::api::{Api, ApiContext};
 use crate::common::clock::WallClock;
 use crate::common::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
-use crate::common::faults::{CoreFaults, FaultSettings, apply_fault_changes};
+use crate::common::faults::{CoreFaults, FaultSettings};
+use crate::common::membership::create_client;
 use crate::common::queue::WorkQueue;
 use crate::common::verification::VerificationPool;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::membership::governance_submitter::GovernanceSubmitter;
-use crate::membership::{
-    Follower, SetWatcher, build_follower_status, create_client, submit_matches,
-};
+use crate::membership::{Follower, SetWatcher, build_follower_status, submit_matches};
 use crate::monitoring::{Attachment, Monitor};
 use crate::peers::discovery::SetDiscovery;
 use crate::peers::input::PeerInput;

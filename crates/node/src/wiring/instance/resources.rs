@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::Environment;
 use crate::DataDirectory;
-use crate::membership::create_client;
+use crate::common::membership::create_client;
 use crate::peers::discovery::SetDiscovery;
 use crate::storage::data_directory::OwnKeys;
 use crate::storage::log_recovery::{

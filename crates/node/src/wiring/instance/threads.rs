@@ -67,7 +67,7 @@ impl Instance {
         let thread = LedgerThread {
             ledger,
             core: self.core.clone(),
-            api: api.clone(),
+            observer: Arc::new(api.clone()),
             append_jobs: append_jobs.clone(),
             log_pruners: log_pruners.clone(),
             checks,
@@ -77,7 +77,7 @@ impl Instance {
             "ledger-append",
             append_jobs,
             |jobs| jobs.close(),
-            move |jobs| run_append_thread(&jobs, &api),
+            move |jobs| run_append_thread(&jobs, &api, &api.get_context().core.metrics.stages),
         )?;
         self.spawn_worker(
             "ledger",

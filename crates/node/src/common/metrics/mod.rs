@@ -1,5 +1,8 @@
 //! The counters and histograms that the validator's threads update.
 
+mod admission;
+mod stages;
+
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::CoreMetrics;
@@ -9,14 +12,15 @@ use parking_lot::Mutex;
 use prometheus::core::Metric;
 use prometheus::{Histogram, IntCounter, IntCounterVec, Registry, histogram_opts, opts};
 
-use super::admission_metrics::AdmissionMetrics;
-use super::stages::StageMetrics;
+use self::admission::AdmissionMetrics;
+pub(crate) use self::admission::AdmissionOutcome;
+pub(crate) use self::stages::{Stage, StageMetrics};
 
 const SYNC_BOUNDS_MS: [u32; 11] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000];
 /// The cost of the latency histogram grows with blocks, not with requests.
 const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 
-/// They restart from zero with each instance.
+/// They restart from zero after a disk failure.
 pub(crate) struct EventMetrics {
     pub admission: AdmissionMetrics,
     pub core: Mutex<CoreMetrics>,
@@ -88,7 +92,7 @@ impl EventMetrics {
         counts.chain([histogram.get_sample_count()]).collect()
     }
 
-    pub(super) fn register_metrics(&self, registry: &Registry) -> prometheus::Result<()> {
+    pub fn register_metrics(&self, registry: &Registry) -> prometheus::Result<()> {
         self.stages.register_metrics(registry)?;
         registry.register(Box::new(self.commit_latency.clone()))?;
         registry.register(Box::new(self.vote_log_sync.clone()))?;

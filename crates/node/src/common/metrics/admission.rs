@@ -51,11 +51,7 @@ impl AdmissionMetrics {
         self.outcome_counters[outcome as usize].get()
     }
 
-    pub(super) fn register_metrics(
-        &self,
-        state: AdmissionStatistics,
-        registry: &Registry,
-    ) -> Result<()> {
+    pub fn register_metrics(&self, state: AdmissionStatistics, registry: &Registry) -> Result<()> {
         let add_gauge = |name: &str, help: &str, value: f64| {
             let gauge = Gauge::new(format!("admission_{name}"), help)?;
             gauge.set(value);

@@ -70,7 +70,7 @@ impl StageMetrics {
         totals.filter(|&(_, sample_count, _)| sample_count > 0).collect()
     }
 
-    pub(super) fn register_metrics(&self, registry: &Registry) -> prometheus::Result<()> {
+    pub fn register_metrics(&self, registry: &Registry) -> prometheus::Result<()> {
         registry.register(Box::new(self.family.clone()))
     }
 }
