@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 
 /// The bytes that a member may send per round.
 const QUANTUM_BYTES: u64 = 4 << 10;
 
 pub(super) struct FairQueue<T> {
     own_member: usize,
+    /// By member id. It grows at the first request of a new member.
     members: Vec<MemberQueue<T>>,
     /// Exactly the members with a request. The first is being served.
     active_members: VecDeque<usize>,
@@ -42,29 +43,28 @@ struct Queued<T> {
 }
 
 impl<T> FairQueue<T> {
-    pub fn new(own_member: ValidatorIndex, member_count: usize, max_bytes: u64) -> Self {
-        let members = (0..member_count).map(|_| MemberQueue {
-            requests: Default::default(),
-            byte_counts: [0; 2],
-            next_class: 0,
-            deficit_bytes: 0,
-        });
+    pub fn new(own_member: MemberId, member_count: usize, max_bytes: u64) -> Self {
+        let members = (0..member_count).map(|_| MemberQueue::new());
         let (own_member, members) = (own_member.as_usize(), members.collect());
         Self { own_member, members, active_members: VecDeque::new(), byte_count: 0, max_bytes }
+    }
+
+    pub fn set_own_member(&mut self, member: MemberId) {
+        self.own_member = member.as_usize();
     }
 
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
     }
 
-    pub fn get_credited_bytes(&self, member: ValidatorIndex) -> u64 {
-        self.members[member.as_usize()].byte_counts[Class::Credited as usize]
+    pub fn get_credited_bytes(&self, member: MemberId) -> u64 {
+        self.members.get(member.as_usize()).map_or(0, |it| it.byte_counts[Class::Credited as usize])
     }
 
     /// Returns the inverse of the part of the lane that `member` gets among the active members.
-    pub fn get_share_divisor(&self, member: ValidatorIndex) -> u64 {
-        let other_count =
-            self.active_members.len() - usize::from(!self.members[member.as_usize()].is_empty());
+    pub fn get_share_divisor(&self, member: MemberId) -> u64 {
+        let other_count = self.active_members.len()
+            - usize::from(self.members.get(member.as_usize()).is_some_and(|it| !it.is_empty()));
         let divisor = if member.as_usize() == self.own_member {
             1 + other_count.min(1)
         } else if self.members.get(self.own_member).is_none_or(MemberQueue::is_empty) {
@@ -82,12 +82,15 @@ impl<T> FairQueue<T> {
 
     pub fn push_request(
         &mut self,
-        member: ValidatorIndex,
+        member: MemberId,
         class: Class,
         byte_count: u64,
         request: T,
         now: Duration,
     ) -> Result<(), T> {
+        if self.members.len() <= member.as_usize() {
+            self.members.resize_with(member.as_usize() + 1, MemberQueue::new);
+        }
         let share_bytes = self.max_bytes / self.members.len() as u64;
         let queue = &mut self.members[member.as_usize()];
         if self.byte_count >= self.max_bytes && queue.byte_counts.iter().sum::<u64>() >= share_bytes
@@ -149,6 +152,10 @@ impl<T> FairQueue<T> {
 }
 
 impl<T> MemberQueue<T> {
+    fn new() -> Self {
+        Self { requests: Default::default(), byte_counts: [0; 2], next_class: 0, deficit_bytes: 0 }
+    }
+
     fn is_empty(&self) -> bool {
         self.requests.iter().all(VecDeque::is_empty)
     }

@@ -14,7 +14,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 use kiravale_types::status::Status;
 
 use self::credits::MemberCredits;
@@ -42,7 +42,7 @@ const OVERLOAD_HOLD_DURATION: Duration = Duration::from_secs(1);
 pub struct Admission<T, S> {
     queue: FairQueue<T>,
     /// Each poll visits all of them, so it holds only the members that use this validator.
-    credits: BTreeMap<ValidatorIndex, MemberCredits<S>>,
+    credits: BTreeMap<MemberId, MemberCredits<S>>,
     demand: DemandEstimator,
     window: Window,
     input_delay: Duration,
@@ -56,7 +56,7 @@ pub struct Admission<T, S> {
 /// A stream that has negotiated credit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StreamId {
-    member: ValidatorIndex,
+    member: MemberId,
     number: u64,
 }
 
@@ -66,7 +66,7 @@ pub enum Source {
     /// An open stream.
     Stream(StreamId),
     /// A client of this member that knows no credit.
-    Uncredited(ValidatorIndex),
+    Uncredited(MemberId),
 }
 
 /// What the driver of an [`Admission`] must do.
@@ -108,7 +108,7 @@ pub struct AdmissionStatistics {
 
 impl<T, S: Clone> Admission<T, S> {
     /// Returns the state of the validator of `own_member`.
-    pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
+    pub fn new(own_member: MemberId, member_count: usize) -> Self {
         Self {
             queue: FairQueue::new(own_member, member_count, MAX_QUEUE_BYTES),
             credits: BTreeMap::new(),
@@ -122,8 +122,13 @@ impl<T, S: Clone> Admission<T, S> {
         }
     }
 
+    /// Replaces `own_member`, which a new member knows only from its first validator set on.
+    pub fn set_own_member(&mut self, member: MemberId) {
+        self.queue.set_own_member(member);
+    }
+
     /// Registers a stream of `member`, which must be below the member count.
-    pub fn open_stream(&mut self, member: ValidatorIndex, handle: S) -> StreamId {
+    pub fn open_stream(&mut self, member: MemberId, handle: S) -> StreamId {
         let number = self.next_stream_number;
         self.next_stream_number += 1;
         self.credits.entry(member).or_default().open_stream(

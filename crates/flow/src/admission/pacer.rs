@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_types::{TokenBucket, ValidatorIndex};
+use kiravale_types::{MemberId, TokenBucket};
 
 use super::fair_queue::{Class, FairQueue};
 
@@ -42,7 +42,7 @@ pub enum Read {
 
 impl<T> UploadPacer<T> {
     /// Returns the pacer of the validator of `own_member`.
-    pub fn new(own_member: ValidatorIndex, member_count: usize, link_bytes_s: u64) -> Self {
+    pub fn new(own_member: MemberId, member_count: usize, link_bytes_s: u64) -> Self {
         let rate_bytes_s = link_bytes_s * LINK_PERCENT / 100;
         Self {
             starts: FairQueue::new(own_member, member_count, MAX_BACKLOG_S * rate_bytes_s),
@@ -52,6 +52,11 @@ impl<T> UploadPacer<T> {
             throttled_until: None,
             unpaced_bytes: 0,
         }
+    }
+
+    /// Replaces `own_member`, which a new member knows only from its first validator set on.
+    pub fn set_own_member(&mut self, member: MemberId) {
+        self.starts.set_own_member(member);
     }
 
     /// Counts `read` if it may proceed at once, and returns whether it may.
@@ -79,7 +84,7 @@ impl<T> UploadPacer<T> {
     /// Queues `read`, or returns its handle if the queue is at its limit.
     pub fn push_read(
         &mut self,
-        member: ValidatorIndex,
+        member: MemberId,
         read: Read,
         handle: T,
         now: Duration,

@@ -6,13 +6,13 @@ use kiravale_flow::{
     Admission, AdmissionOutput, Demand, INITIAL_CREDIT_BYTES, Lane, Read, Source, UploadPacer,
     choose_alternatives,
 };
-use kiravale_types::ValidatorIndex;
 use kiravale_types::status::{PeerStatus, Status};
+use kiravale_types::{MemberId, ValidatorIndex};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 const REQUEST_BYTES: u64 = 512;
-const OWN_MEMBER: ValidatorIndex = ValidatorIndex(0);
+const OWN_MEMBER: MemberId = MemberId(0);
 
 /// A request is its source, and a stream's handle is a number.
 type TestAdmission = Admission<Source, u32>;
@@ -51,7 +51,7 @@ fn count_admitted<const COUNT: usize>(
 #[test]
 fn flooding_member_gets_only_its_share() {
     let mut admission = Admission::new(OWN_MEMBER, 4);
-    let sources = [1, 2, 3, 0].map(|member| Source::Uncredited(ValidatorIndex(member)));
+    let sources = [1, 2, 3, 0].map(|member| Source::Uncredited(MemberId(member)));
     for (source, count) in sources.into_iter().zip([5000, 100, 100, 200]) {
         push_requests(&mut admission, source, count, REQUEST_BYTES);
     }
@@ -62,7 +62,7 @@ fn flooding_member_gets_only_its_share() {
 #[test]
 fn shares_count_bytes_and_not_requests() {
     let mut admission = Admission::new(OWN_MEMBER, 4);
-    let sources = [1, 2].map(|member| Source::Uncredited(ValidatorIndex(member)));
+    let sources = [1, 2].map(|member| Source::Uncredited(MemberId(member)));
     push_requests(&mut admission, sources[0], 100, 512 * REQUEST_BYTES);
     push_requests(&mut admission, sources[1], 5000, REQUEST_BYTES);
     assert_eq!(count_admitted(&mut admission, sources, 4096 * REQUEST_BYTES), [4, 2048]);
@@ -95,9 +95,8 @@ fn only_requests_without_credit_are_refused_for_waiting() {
 #[test]
 fn full_queue_keeps_room_for_other_members() {
     let mut admission = Admission::new(OWN_MEMBER, 4);
-    let counts = [1, 2].map(|it| {
-        push_requests(&mut admission, Source::Uncredited(ValidatorIndex(it)), 1000, 256 << 10)
-    });
+    let counts = [1, 2]
+        .map(|it| push_requests(&mut admission, Source::Uncredited(MemberId(it)), 1000, 256 << 10));
     assert_eq!(counts, [256, 64]);
 }
 
@@ -177,7 +176,7 @@ fn alternatives_are_at_the_nearest_site() {
     };
     let status = Status { peers: [0, 72, 3, 86, 2].map(build_peer).into(), ..Status::default() };
     let mut alternatives =
-        choose_alternatives(&status, OWN_MEMBER, &mut Xoshiro256PlusPlus::seed_from_u64(0));
+        choose_alternatives(&status, ValidatorIndex(0), &mut Xoshiro256PlusPlus::seed_from_u64(0));
     alternatives.sort();
     assert_eq!(alternatives, [2, 4].map(ValidatorIndex));
 }
@@ -188,7 +187,7 @@ fn members_share_the_rate_of_uploads_and_cancelled_ones_use_none_of_it() {
     let mut pacer = UploadPacer::new(OWN_MEMBER, 4, 10_000_000);
     for member in (0..4).cycle().take(4000) {
         pacer
-            .push_read(ValidatorIndex(member), Read::Start(10_000), member.into(), Duration::ZERO)
+            .push_read(MemberId(member), Read::Start(10_000), member.into(), Duration::ZERO)
             .unwrap();
     }
     assert!(!pacer.try_permit_read(Read::Start(1), Duration::ZERO));

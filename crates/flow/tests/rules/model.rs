@@ -7,6 +7,7 @@ use kiravale_flow::{
     Action, Admission, ClientMessage, Credit, Lane, PendingRequest, Reply, Source, StatusReport,
     StreamId, Submitter, SubmitterConfig,
 };
+use kiravale_types::MemberId;
 use kiravale_types::status::Status;
 use kiravale_types::{Timestamp, TokenBucket, ValidatorIndex};
 
@@ -128,7 +129,7 @@ impl Model {
             behavior: Behavior::Honest,
             upload_count: 0,
             max_queued_bytes: 0,
-            admission: Admission::new(ValidatorIndex(index as u16), validator_count),
+            admission: Admission::new(MemberId(index as u16), validator_count),
             lane: TokenBucket::new(lane_rate_bytes_s, 2 * STEP),
             uncommitted: VecDeque::new(),
             unqueued: Vec::new(),
@@ -305,7 +306,7 @@ impl Model {
         match action {
             Action::OpenStream(validator) => {
                 let admission = &mut self.validators[validator.as_usize()].admission;
-                let stream = admission.open_stream(client.member, index);
+                let stream = admission.open_stream(MemberId(client.member.0), index);
                 assert_eq!(client.streams.insert(validator, stream), None);
             }
             Action::CloseStream(validator) => {

@@ -124,7 +124,7 @@ impl Handlers {
             drop(tokens);
         };
         if is_inline {
-            let ledger_id = self.context.committee.get_ledger_id();
+            let ledger_id = &self.context.ledger_id;
             return handle_results(unverified.iter().map(|it| it.verify(ledger_id)).collect());
         }
         // A full pool drops the callback, and with it the tickets, which then send refusals.
@@ -162,7 +162,7 @@ impl Handlers {
             return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
         }
         let request = Request::parse_submission(bytes).map_err(reject_invalid)?;
-        if request.get_ledger_id() != *self.context.committee.get_ledger_id() {
+        if request.get_ledger_id() != self.context.ledger_id {
             return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
         }
         // The registry of a starting validator may be out of date (D3).

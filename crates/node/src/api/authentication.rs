@@ -30,6 +30,8 @@ pub(super) struct Caller {
 pub(super) struct Authenticator {
     handlers: Arc<Handlers>,
     connection: Arc<Connection>,
+    /// The key of the TLS handshake, which tokens name.
+    server_key: PublicKey,
     last_token: Option<(HeaderValue, AccessClaims)>,
     callers: HashMap<PublicKey, Caller>,
     failure_count: usize,
@@ -46,8 +48,19 @@ pub(super) enum AuthenticationError {
 }
 
 impl Authenticator {
-    pub fn new(handlers: Arc<Handlers>, connection: Arc<Connection>) -> Self {
-        Self { handlers, connection, last_token: None, callers: HashMap::new(), failure_count: 0 }
+    pub fn new(
+        handlers: Arc<Handlers>,
+        connection: Arc<Connection>,
+        server_key: PublicKey,
+    ) -> Self {
+        Self {
+            handlers,
+            connection,
+            server_key,
+            last_token: None,
+            callers: HashMap::new(),
+            failure_count: 0,
+        }
     }
 
     /// Returns the key that signed the token in `header`.
@@ -99,13 +112,12 @@ impl Authenticator {
         now: ClockReading,
     ) -> Result<(AccessClaims, Caller), AuthenticationError> {
         let context = &self.handlers.context;
-        let own_key = context.key.get_public_key();
-        let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), own_key)?;
+        let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), self.server_key)?;
         let caller = self.check_claims(&claims, now)?;
         if self.failure_count >= MAX_FAILURE_COUNT {
             return Err(TokenError::Signature.into());
         }
-        let verification = claims.verify_signature(context.committee.get_ledger_id(), &signature);
+        let verification = claims.verify_signature(&context.ledger_id, &signature);
         verification.inspect_err(|_| self.failure_count += 1)?;
         Ok((claims, caller))
     }

@@ -11,7 +11,7 @@ use kiravale_flow::{
 };
 use kiravale_network::task::yield_to_ready_tasks;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
-use kiravale_types::{Request, ValidatorIndex};
+use kiravale_types::{MemberId, Request};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -31,7 +31,7 @@ pub(super) struct FlowControl {
 }
 
 impl FlowControl {
-    pub fn new(own_member: ValidatorIndex, member_count: usize) -> Self {
+    pub fn new(own_member: MemberId, member_count: usize) -> Self {
         Self {
             admission: Mutex::new(Admission::new(own_member, member_count)),
             clock_origin: Instant::now(),
@@ -40,7 +40,11 @@ impl FlowControl {
         }
     }
 
-    pub fn open_stream(&self, member: ValidatorIndex, sender: NoticeSender) -> StreamId {
+    pub fn set_own_member(&self, member: MemberId) {
+        self.admission.lock().set_own_member(member);
+    }
+
+    pub fn open_stream(&self, member: MemberId, sender: NoticeSender) -> StreamId {
         self.apply_input(|admission| admission.open_stream(member, sender))
     }
 

@@ -30,7 +30,7 @@ pub(super) struct Authority {
     ledger: LedgerReader,
     /// Receivers are woken only when a role may have changed.
     state: watch::Sender<Arc<ChainState>>,
-    /// It is newer than the committee of the context from the seal that retires that one.
+    /// It is newer than the committee of the membership between a seal and the change of the core.
     newest_set: watch::Sender<Arc<Committee>>,
 }
 
@@ -44,7 +44,8 @@ pub(super) enum KeyRefusal {
 }
 
 impl Authority {
-    pub fn new(ledger: LedgerReader, state: Arc<ChainState>, committee: Arc<Committee>) -> Self {
+    pub fn new(ledger: LedgerReader, committee: Arc<Committee>) -> Self {
+        let state = ledger.get_chain_state();
         Self { ledger, state: watch::Sender::new(state), newest_set: watch::Sender::new(committee) }
     }
 
@@ -60,7 +61,17 @@ impl Authority {
     }
 
     pub fn set_newest_set(&self, committee: Arc<Committee>) {
-        self.newest_set.send_replace(committee);
+        self.newest_set.send_if_modified(|current| {
+            let is_newer = committee.get_number() > current.get_number();
+            if is_newer {
+                *current = committee;
+            }
+            is_newer
+        });
+    }
+
+    pub fn get_newest_set(&self) -> Arc<Committee> {
+        self.newest_set.borrow().clone()
     }
 
     pub fn get_set_number(&self) -> u64 {
@@ -107,7 +118,7 @@ impl Handlers {
     /// Returns whether this server has started and hears a quorum, of which at most f report a
     /// height above `height`.
     fn is_current_height(&self, height: Height) -> bool {
-        let (core, committee) = (&self.context.core, &self.context.committee);
+        let (core, committee) = (&self.context.core, &self.context.get_membership().committee);
         let status = core.get_status();
         let peer_heights = match status.phase {
             Phase::Replica => core.get_polled_heights(),
@@ -161,7 +172,7 @@ impl Handlers {
     ) -> Result<CommitCertificate, ReadError> {
         let key = certificate.entry.request.get_client();
         let proof = self.get_member_proof(caller, key).await?;
-        let committee = &self.context.committee;
+        let committee = &self.authority.get_newest_set();
         let is_proven = !proof.is_empty() || committee.find_member_name(&key).is_some();
         Ok(certificate.with_member(self.find_member(&key).filter(|_| is_proven), proof, committee))
     }
@@ -172,7 +183,7 @@ impl Handlers {
         caller: Caller,
         number: u64,
     ) -> Result<Vec<CommitCertificate>, ReadError> {
-        let newest_set = self.authority.newest_set.borrow().clone();
+        let newest_set = self.authority.get_newest_set();
         let change_count =
             newest_set.get_number().saturating_sub(number).min(MAX_CHANGE_COUNT as u64);
         self.charge_call(caller, change_count * CHANGE_COST_BYTES).await?;

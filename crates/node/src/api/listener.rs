@@ -2,10 +2,11 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, TryFutureExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, stream};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -17,7 +18,7 @@ use kiravale_network::uplink::{PacedStream, TrafficClass};
 use kiravale_network::{socket, tls};
 use kiravale_proto::STREAM_WINDOW_BYTES;
 use kiravale_proto::v1::ledger_server::Ledger;
-use kiravale_types::Role;
+use kiravale_types::{PublicKey, Role};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -37,6 +38,7 @@ use super::grpc::{build_retry_status, negotiates_credit};
 use super::http2::serve_http2;
 use super::limits::{Call, Connection, ConnectionTable, LimitError};
 use super::routing::Services;
+use crate::common::membership::OwnMembership;
 use crate::storage::data_directory::find_own_descriptor;
 
 /// Four times the largest request, so that an oversized one is rejected without ending its stream.
@@ -48,24 +50,30 @@ const MAX_HTTP1_HEADER_BYTES: usize = 64 << 10;
 const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// `accept` fails while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// In this time the clients of a rotated key receive the set change and their pending outcomes.
+const RETIRED_KEY_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Serves `service`, the standard gRPC services and HTTP/JSON.
 pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     handlers: &Arc<Handlers>,
     service: impl Ledger,
-    listener: TcpListener,
+    streams: impl Stream<Item = TcpStream>,
     wrap_stream: impl Fn(TcpStream) -> S,
 ) {
-    let super::ApiContext { committee, key, .. } = &handlers.context;
-    let address = find_own_descriptor(committee, key).map(|it| it.api_address.as_str());
-    let config = tls::Identity::new(key).build_api_server_config(address);
+    let mut membership = handlers.context.get_membership();
+    let mut config = build_tls_config(&membership);
     let limiter = Arc::new(HandshakeLimiter::default());
     let services = Arc::new(Services::new(handlers, service));
     let (table, mut tasks) = (Arc::<ConnectionTable>::default(), JoinSet::new());
     let timed_table = table.clone();
     tasks.spawn(async move { timed_table.enforce_timeouts().await });
-    loop {
-        let stream = accept_stream(&listener).await;
+    let mut streams = pin!(streams);
+    while let Some(stream) = streams.next().await {
+        let previous = std::mem::replace(&mut membership, handlers.context.get_membership());
+        if !Arc::ptr_eq(&previous, &membership) {
+            config = build_tls_config(&membership);
+        }
+        let server_key = membership.key.get_public_key();
         while tasks.try_join_next().is_some() {}
         let Ok(address) = socket::configure_stream(&stream).and_then(|()| stream.peer_addr())
         else {
@@ -78,7 +86,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
         tasks.spawn(async move {
             let connection = &registration.0;
             let authenticator =
-                Mutex::new(Authenticator::new(handlers.clone(), connection.clone()));
+                Mutex::new(Authenticator::new(handlers.clone(), connection.clone(), server_key));
             let list_callers = || authenticator.lock().list_callers();
             let serve = async {
                 let handshake = accept_tls(stream, address.ip(), config, &limiter, connection);
@@ -99,10 +107,30 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
                 biased;
                 () = connection.wait_until_closed() => {}
                 () = handlers.authority.wait_for_revocation(list_callers) => {}
+                () = wait_for_key_retirement(&handlers, server_key) => {}
                 () = serve => {}
             }
         });
     }
+}
+
+fn build_tls_config(OwnMembership { committee, key, .. }: &OwnMembership) -> Arc<ServerConfig> {
+    let address = find_own_descriptor(committee, key).map(|it| it.api_address.as_str());
+    tls::Identity::new(key).build_api_server_config(address)
+}
+
+/// Returns once a connection whose handshake `server_key` signed must close.
+async fn wait_for_key_retirement(handlers: &Handlers, server_key: PublicKey) {
+    let mut membership = handlers.context.membership.clone();
+    if membership.wait_for(|it| it.key.get_public_key() != server_key).await.is_err() {
+        return std::future::pending().await;
+    }
+    sleep(RETIRED_KEY_GRACE_PERIOD).await;
+}
+
+/// Yields the connections of `listener`, and never ends.
+pub(crate) fn accept_streams(listener: TcpListener) -> impl Stream<Item = TcpStream> {
+    stream::unfold(listener, async |listener| Some((accept_stream(&listener).await, listener)))
 }
 
 /// Waits for the next connection, however often `accept` fails.

@@ -30,19 +30,19 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::Stream;
 use kiravale_consensus::RefusalReason;
 use kiravale_ledger::{LedgerBlock, LedgerReader, TradeIndex};
 use kiravale_network::Transport;
-use kiravale_proto::KeySuccession;
-use kiravale_types::{CertifiedHead, ChainState, Committee, Request, SecretKey, ValidatorIndex};
+use kiravale_types::{CertifiedHead, ChainState, Committee, Digest, Request};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 
 use self::flow_control::FlowControl;
 use self::governance::Authority;
-pub(crate) use self::listener::accept_stream;
+pub(crate) use self::listener::{accept_stream, accept_streams};
 use self::pending::PendingTable;
 pub(crate) use self::readiness::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use self::reads::ReadResources;
@@ -52,22 +52,17 @@ use crate::common::config::ReadLimits;
 use crate::common::core_handle::CoreHandle;
 #[cfg(any(test, feature = "fault-injection"))]
 use crate::common::false_history::FalseHistorySettings;
+use crate::common::membership::{MembershipReceiver, OwnMembership};
 use crate::common::verification::VerificationPool;
 use crate::storage::ledger_thread::LedgerObserver;
 use crate::sync::catch_up::Responder;
 
 /// What the API needs from the rest of the validator.
 pub struct ApiContext {
-    /// The state after the ledger's last block at the start.
-    pub initial_state: Arc<ChainState>,
-    /// The validators.
-    pub committee: Arc<Committee>,
-    /// This validator.
-    pub own_index: ValidatorIndex,
-    /// Its key, which signs TLS handshakes.
-    pub key: SecretKey,
-    /// Links its retired keys to `key`.
-    pub key_succession: KeySuccession,
+    /// The ledger that it serves.
+    pub ledger_id: Digest,
+    /// Its key, and the validators.
+    pub membership: MembershipReceiver,
     /// The id of its data directory.
     pub directory_id: u64,
     /// Its clock.
@@ -106,22 +101,23 @@ struct Handlers {
     false_replies: false_replies::FalseReplies,
 }
 
+impl ApiContext {
+    pub fn get_membership(&self) -> Arc<OwnMembership> {
+        self.membership.borrow().clone()
+    }
+}
+
 impl Api {
     /// Returns a server that is not listening yet.
     pub fn new(context: ApiContext) -> Self {
+        let membership = context.get_membership();
+        let (committee, own_member) = (&membership.committee, membership.find_own_member());
+        let (own_member, member_count) = (own_member.unwrap_or_default(), committee.get_size());
         Self(Arc::new(Handlers {
-            authority: Authority::new(
-                context.ledger.clone(),
-                context.initial_state.clone(),
-                context.committee.clone(),
-            ),
+            authority: Authority::new(context.ledger.clone(), committee.clone()),
             catch_up_server: OnceLock::new(),
-            flow_control: FlowControl::new(context.own_index, context.committee.get_size()),
-            uploads: Arc::new(Uploads::new(
-                context.own_index,
-                context.committee.get_size(),
-                context.link_mbit_s,
-            )),
+            flow_control: FlowControl::new(own_member, member_count),
+            uploads: Arc::new(Uploads::new(own_member, member_count, context.link_mbit_s)),
             pending: PendingTable::default(),
             reads: ReadResources::new(context.read_limits, context.trade_index.clone()),
             head_changes: watch::Sender::new(()),
@@ -141,11 +137,11 @@ impl Api {
     /// closes every connection.
     pub async fn serve<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         self,
-        listener: TcpListener,
+        streams: impl Stream<Item = TcpStream>,
         wrap_stream: impl Fn(TcpStream) -> S,
     ) {
         let service = grpc::GrpcService(self.0.clone());
-        let connections = listener::accept_connections(&self.0, service, listener, wrap_stream);
+        let connections = listener::accept_connections(&self.0, service, streams, wrap_stream);
         tokio::join!(connections, self.0.run_tasks());
     }
 
@@ -156,7 +152,10 @@ impl Api {
 
     /// Waits for [`Api::notify_next_set`].
     pub async fn wait_for_next_set(&self) {
-        self.0.authority.wait_for_set_after(self.0.context.committee.get_number()).await;
+        self.0
+            .authority
+            .wait_for_set_after(self.0.context.get_membership().committee.get_number())
+            .await;
     }
 
     /// Returns how far the timestamp of the ledger's head is ahead of this validator's clock.
@@ -232,6 +231,15 @@ impl Handlers {
         check_readiness(&self.context.core.get_status(), self.get_ledger_time_lead())
     }
 
+    async fn track_own_member(&self) {
+        let mut membership = self.context.membership.clone();
+        let member = membership.wait_for(|it| it.find_own_member().is_some()).await;
+        if let Some(member) = member.ok().and_then(|it| it.find_own_member()) {
+            self.flow_control.set_own_member(member);
+            self.uploads.set_own_member(member);
+        }
+    }
+
     /// Runs the work that belongs to no connection. It never returns.
     async fn run_tasks(self: &Arc<Self>) {
         // It wakes for most requests, so it does not share a task.
@@ -240,6 +248,7 @@ impl Handlers {
         tokio::join!(
             task.join_all(),
             self.uploads.issue_permits(),
+            self.track_own_member(),
             self.supervise_pending_requests(),
             self.build_trade_index()
         );

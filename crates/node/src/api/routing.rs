@@ -64,20 +64,19 @@ impl<L: Ledger> Services<L> {
             Err(error) => {
                 let mut status = Status::from(error);
                 if path.strip_prefix(GOVERNANCE_PATH_PREFIX) == Some("GetSetChanges") {
-                    let succession = encode(&self.handlers.context.key_succession);
+                    let succession = encode(&self.handlers.context.get_membership().key_succession);
                     let value = MetadataValue::from_bytes(&succession);
                     status.metadata_mut().insert_bin(KEY_SUCCESSION_HEADER, value);
                 }
                 return future::ok(refuse_call(is_grpc_call(&request), status)).boxed();
             }
         }
-        let set_number = self.handlers.authority.get_set_number();
-        let call = self.dispatch_call(call, request);
-        if set_number == 0 {
-            return call;
-        }
+        let (call, handlers) = (self.dispatch_call(call, request), self.handlers.clone());
+        // The set may change during the call, and the response may hold a head of the new one.
         let add_header = move |mut response: Response<Body>| {
-            response.headers_mut().insert(VALIDATOR_SET_HEADER, set_number.into());
+            if let set_number @ 1.. = handlers.authority.get_set_number() {
+                response.headers_mut().insert(VALIDATOR_SET_HEADER, set_number.into());
+            }
             response
         };
         call.map_ok(add_header).boxed()
@@ -95,7 +94,7 @@ impl<L: Ledger> Services<L> {
             || path.starts_with(GOVERNANCE_PATH_PREFIX);
         let uploader =
             request.extensions().get::<Caller>().filter(|_| is_uncredited_submission(&request));
-        let member = uploader.and_then(|caller| self.handlers.find_submitting_member(caller.role));
+        let member = uploader.and_then(|caller| self.handlers.find_submitting_member(*caller));
         let pacer = member.map(|member| (self.handlers.uploads.clone(), member));
         let (mut head, body) = request.into_parts();
         head.extensions.insert(call.get_connection().clone());

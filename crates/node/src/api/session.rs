@@ -9,8 +9,8 @@ use kiravale_flow::{Credit, Demand, MAX_STREAM_REQUEST_COUNT, Source, choose_alt
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, Position, Request, RequestError, RequestKey, Role, Signature,
-    ValidatorIndex,
+    CertifiedHead, CommitCertificate, MemberId, Position, Request, RequestError, RequestKey, Role,
+    Signature, ValidatorIndex,
 };
 use tokio::sync::mpsc;
 
@@ -144,24 +144,23 @@ pub(super) enum Rejection {
 }
 
 impl Handlers {
-    /// Returns the member whose share the submissions of `role` use.
-    pub(super) fn find_submitting_member(&self, role: Role) -> Option<ValidatorIndex> {
-        let member = match role {
-            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
-                member
+    /// Returns the member whose share the submissions of `caller` use.
+    pub(super) fn find_submitting_member(&self, caller: Caller) -> Option<MemberId> {
+        match caller.role {
+            Role::Auditor => None,
+            Role::Candidate => {
+                Some(self.context.get_membership().find_own_member().unwrap_or_default())
             }
-            Role::Candidate => self.context.own_index,
-            Role::Auditor => return None,
-        };
-        // A follower's registry may name members that its validator set lacks.
-        self.context.committee.contains(member).then_some(member)
+            // The index in the role may be that of an earlier set.
+            _ => self.authority.get_newest_set().find_member_id(&self.find_member(&caller.key)?),
+        }
     }
 }
 
 impl Session {
     pub fn new(handlers: Arc<Handlers>, caller: Caller) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let source = handlers.find_submitting_member(caller.role).map(Source::Uncredited);
+        let source = handlers.find_submitting_member(caller).map(Source::Uncredited);
         Self {
             reply_queue: ReplyQueue::new(handlers.clone(), caller),
             handlers,
@@ -225,8 +224,9 @@ impl Session {
     /// Answers with the certificate of `key`, or with [`Rejection::Absent`].
     pub fn look_up_request(&mut self, tag: u64, key: &RequestKey, signature: Signature) {
         // Other members' entries are read through the read budget.
+        let state = self.handlers.context.ledger.get_chain_state();
         let is_own_key = self.source.is_some()
-            && self.handlers.authority.get_role(&key.client) == Some(self.caller.role);
+            && state.get_role(&key.client) == state.get_role(&self.caller.key);
         let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
         let recorded =
             recorded.filter(|_| self.handlers.authority.check_access(self.caller).is_ok());
@@ -395,7 +395,8 @@ impl Session {
 
     fn choose_alternatives(&self) -> Vec<ValidatorIndex> {
         let context = &self.handlers.context;
-        choose_alternatives(&context.core.get_status(), context.own_index, &mut rand::rng())
+        let own_index = context.get_membership().find_own_index().unwrap_or_default();
+        choose_alternatives(&context.core.get_status(), own_index, &mut rand::rng())
     }
 }
 

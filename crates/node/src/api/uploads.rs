@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 
 use futures::future::OptionFuture;
 use kiravale_flow::{Read, UploadPacer};
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -25,7 +25,7 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    pub fn new(own_member: ValidatorIndex, member_count: usize, link_mbit_s: NonZeroU32) -> Self {
+    pub fn new(own_member: MemberId, member_count: usize, link_mbit_s: NonZeroU32) -> Self {
         let link_bytes_s = u64::from(link_mbit_s.get()) * 125_000;
         Self {
             pacer: Mutex::new(UploadPacer::new(own_member, member_count, link_bytes_s)),
@@ -35,10 +35,14 @@ impl Uploads {
         }
     }
 
+    pub fn set_own_member(&self, member: MemberId) {
+        self.pacer.lock().set_own_member(member);
+    }
+
     /// Returns `None` if `read` may proceed at once.
     pub fn request_permit(
         &self,
-        member: ValidatorIndex,
+        member: MemberId,
         read: Read,
     ) -> Result<Option<UploadPermit>, LimitError> {
         let (mut pacer, now) = (self.pacer.lock(), self.clock_origin.elapsed());

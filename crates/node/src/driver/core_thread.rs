@@ -81,7 +81,8 @@ impl CoreThread {
         let mut idle_since = self.clock_origin;
         let mut reported_at = self.clock_origin;
         let mut serving_height = None;
-        let own_index = dispatcher.api.get_context().own_index;
+        let own_index =
+            dispatcher.api.get_context().get_membership().find_own_index().unwrap_or_default();
         let mut trace = StageTrace::new(&handle.metrics.stages, own_index);
         while let Some(mut events) = handle.inbox.take_all(deadline) {
             let started_at = Instant::now();

@@ -115,7 +115,6 @@ mod tests {
 
     use kiravale_client::Consortium;
     use kiravale_ledger::{Ledger, LedgerOptions, StorageKey, TradeIndex};
-    use kiravale_types::ValidatorIndex;
     use kiravale_types::fixtures::TestConsortium;
     use tokio::sync::oneshot;
 
@@ -123,7 +122,7 @@ mod tests {
     use crate::NodeConfig;
     use crate::api::{Api, ApiContext};
     use crate::common::clock::WallClock;
-    use crate::common::membership::create_client;
+    use crate::common::membership::{OwnMembership, create_client};
     use crate::common::verification::VerificationPool;
     use crate::storage::ledger_thread::{
         LedgerCommand, LedgerQueue, LedgerThread, run_append_thread,
@@ -140,12 +139,9 @@ mod tests {
         let ledger = ledger.unwrap();
         let core = CoreHandle::new(build_follower_status(&ledger.get_chain_state(), committee));
         let api = Api::new(ApiContext {
-            key_succession: Default::default(),
             clock: Arc::new(WallClock::load(path, &StorageKey::PUBLIC, Duration::ZERO)),
-            initial_state: ledger.get_chain_state(),
-            committee: committee.clone(),
-            own_index: ValidatorIndex(0),
-            key: key.clone(),
+            ledger_id: *committee.get_ledger_id(),
+            membership: OwnMembership::create_receiver(committee, key),
             ledger: ledger.get_reader(),
             core: core.clone(),
             verification: VerificationPool::new(committee.clone(), core.clone()),

@@ -55,7 +55,7 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     if let Some(api) = api {
         scrape.add_ledger_metrics(api)?;
         // A follower observes no mode and no peers, and their defaults would raise alerts.
-        if api.get_context().transport.is_some() {
+        if api.get_context().get_membership().is_voter {
             scrape.add_consensus_metrics(api)?;
             scrape.add_peer_metrics(api)?;
             scrape.add_link_metrics(api)?;
@@ -69,6 +69,7 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
 impl Scrape {
     fn add_ledger_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
+        let committee = &context.get_membership().committee;
         let status = context.core.get_status();
         let phases = [
             ("starting", Phase::Starting),
@@ -83,7 +84,7 @@ impl Scrape {
         entry_count.inc_by(status.entry_count);
         self.0.register(Box::new(entry_count))?;
         let registry = &api.get_chain_state().registry;
-        let counts = context.committee.get_validators().iter().map(|member| {
+        let counts = committee.get_validators().iter().map(|member| {
             let summary = registry.get_damage_summary(&member.name);
             ([member.name.as_str()], summary.map_or(0.0, |summary| summary.record_count as f64))
         });
@@ -100,6 +101,7 @@ impl Scrape {
 
     fn add_consensus_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
+        let committee = &context.get_membership().committee;
         let status = context.core.get_status();
         let is_optimistic = status.mode != Mode::Bft;
         self.add_gauge("optimistic_mode", "1 in optimistic mode, 0 in BFT mode.", is_optimistic)?;
@@ -109,7 +111,7 @@ impl Scrape {
         self.add_gauge("lane_free_window_bytes", help, status.free_window_bytes as f64)?;
         let conviction_count = status.convictions.len() as f64;
         self.add_gauge("convictions", "The evidence entries in the ledger.", conviction_count)?;
-        let quorum = context.committee.get_quorum() as f64;
+        let quorum = committee.get_quorum() as f64;
         self.add_gauge("quorum_size", "The validators that a commit needs.", quorum)?;
         let help = "The age of the oldest job that waits for signature verification.";
         let backlog = context.verification.get_backlog();
@@ -130,9 +132,10 @@ impl Scrape {
 
     fn add_peer_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
+        let committee = &context.get_membership().committee;
         let status = context.core.get_status();
         let add_peer_gauges = |name, help, get_value: fn(&PeerStatus) -> Option<f64>| {
-            let peers = context.committee.get_validators().iter().zip(&status.peers);
+            let peers = committee.get_validators().iter().zip(&status.peers);
             let values =
                 peers.filter_map(|(member, peer)| Some(([member.name.as_str()], get_value(peer)?)));
             self.add_gauges(name, help, ["member"], values)
@@ -153,6 +156,7 @@ impl Scrape {
 
     fn add_link_metrics(&self, api: &Api) -> Result<()> {
         let context = api.get_context();
+        let committee = &context.get_membership().committee;
         let Some(transport) = &context.transport else { return Ok(()) };
         let help = "What its links to validators have sent, lost and repaired.";
         let events = IntCounterVec::new(opts!("link_events_total", help), &["channel", "event"])?;
@@ -164,7 +168,7 @@ impl Scrape {
             }
             let datagram_peers = transport.get_datagram_peers(channel);
             for peer in transport.get_connected_peers(channel).iter() {
-                let member = context.committee.get_validators()[peer.as_usize()].name.as_str();
+                let member = committee.get_validators()[peer.as_usize()].name.as_str();
                 let is_udp = datagram_peers.contains(peer);
                 paths.push(([member, channel_name, "udp"], f64::from(is_udp)));
                 paths.push(([member, channel_name, "tcp"], f64::from(!is_udp)));

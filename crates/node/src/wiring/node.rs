@@ -18,10 +18,10 @@ use crate::DataDirectory;
 use crate::common::clock::WallClock;
 #[cfg(feature = "fault-injection")]
 use crate::common::faults::FaultSettings;
+use crate::common::process_limits::get_open_file_limit;
 use crate::membership::damage_reporter::DamageReporter;
 use crate::monitoring::{Monitor, MonitoringServer};
 use crate::wiring::instance::{Environment, Instance};
-use crate::wiring::process::get_open_file_limit;
 
 /// The time between a disk failure and each attempt to recover from it.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);

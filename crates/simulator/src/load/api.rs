@@ -10,7 +10,7 @@ use kiravale_flow::{
     Admission, Credit, Demand, Lane, RefusalCause, Reply, Source, StatusReport,
     choose_alternatives, find_failure,
 };
-use kiravale_types::{Request, ValidatorIndex};
+use kiravale_types::{MemberId, Request, ValidatorIndex};
 
 use super::clients::{ScheduledRequest, Stream};
 use super::links::{Content, Endpoint, Frame};
@@ -83,7 +83,10 @@ impl Api {
         Self {
             readable: VecDeque::new(),
             pending: AHashMap::new(),
-            admission: Admission::new(own_index, env.workload.topology.get_validator_count()),
+            admission: Admission::new(
+                MemberId(own_index.0),
+                env.workload.topology.get_validator_count(),
+            ),
             unverified_bytes: 0,
             submitted_bytes: 0,
             poll_at: None,
@@ -151,9 +154,10 @@ impl Process {
             credit_id => credit_id.map(|(_, id)| id),
         };
         match upload {
-            Upload::Open => stream
-                .credit_id
-                .set(Some((self.id, admission.open_stream(stream.member, stream.clone())))),
+            Upload::Open => stream.credit_id.set(Some((
+                self.id,
+                admission.open_stream(MemberId(stream.member.0), stream.clone()),
+            ))),
             Upload::Close => stream_id.into_iter().for_each(|id| admission.close_stream(id)),
             _ if stream.is_closed.get() => {}
             Upload::Demand(demand) => {
@@ -165,7 +169,8 @@ impl Process {
                 self.send_response(stream, Some((tag, reply)), env);
             }
             Upload::Request { tag, request } => {
-                let source = stream_id.map_or(Source::Uncredited(stream.member), Source::Stream);
+                let source =
+                    stream_id.map_or(Source::Uncredited(MemberId(stream.member.0)), Source::Stream);
                 let (submission, byte_count) =
                     (Submission { stream, tag, request }, request.byte_count as u64);
                 assert!(

@@ -274,7 +274,8 @@ pub(super) async fn sign_checkpoint(
 pub(super) async fn get_status(
     State(handlers): HandlersState,
 ) -> Result<Json<ValidatorStatus>, HttpError> {
-    ValidatorStatus::decode_message(handlers.context.own_index, &handlers.build_status_message())
+    let own_index = handlers.context.get_membership().find_own_index().unwrap_or_default();
+    ValidatorStatus::decode_message(own_index, &handlers.build_status_message())
         .map(Json)
         .map_err(|error| HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, error))
 }

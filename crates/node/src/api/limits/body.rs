@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
 use hyper::body::{Body, Frame};
 use kiravale_flow::Read;
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 use tokio::time::Instant;
 use tonic::Status;
 
@@ -36,7 +36,7 @@ pub(in crate::api) struct RequestBody {
     /// The largest message so far, because the decoder keeps its buffer.
     reserved_bytes: usize,
     /// Present if its messages need permits, with the member whose share they use.
-    pacer: Option<(Arc<Uploads>, ValidatorIndex)>,
+    pacer: Option<(Arc<Uploads>, MemberId)>,
     /// The rest of the last frame. The end of a message does not wait for the permit of the next.
     unscanned_data: Bytes,
     paused_data: Option<(UploadPermit, ScannedData)>,
@@ -96,7 +96,7 @@ impl Call {
         self: Arc<Self>,
         inner: tonic::body::Body,
         is_grpc: bool,
-        pacer: Option<(Arc<Uploads>, ValidatorIndex)>,
+        pacer: Option<(Arc<Uploads>, MemberId)>,
     ) -> Result<RequestBody, LimitError> {
         let framing = match is_grpc {
             true => Framing::Grpc { prefix: Vec::new(), missing_bytes: 0 },

@@ -18,6 +18,6 @@ impl Handlers {
         let response = self.get_entry(call, last_position).await?;
         let certificate = response.build_certificate().ok_or(ReadError::Behind)?;
         let text = Prefix::new(&certificate).build_checkpoint().format_text();
-        Ok(self.context.key.sign(text.as_bytes()))
+        Ok(self.context.get_membership().key.sign(text.as_bytes()))
     }
 }

@@ -48,11 +48,12 @@ impl Handlers {
         }
         self.reserve_call(call, ReadClass::Essential, SUBMISSION_COST_BYTES).await?;
         let evidence: Evidence = decode(&bytes)?;
-        let committee = self.context.committee.clone();
+        let membership = self.context.get_membership();
+        let committee = membership.committee.clone();
         let verify = move || Ok((evidence.verify_in_ledger(&committee), evidence));
         let verification = self.reads.threads.run_read(ReadClass::Essential, verify);
         let (result, evidence) = verification.await.map_err(ReadError::from)?;
-        let is_retired = |key| self.context.committee.find_member(key).is_some();
+        let is_retired = |key| membership.committee.find_member(key).is_some();
         let accused = match result {
             Err(EvidenceError::UnknownKey(key)) if is_retired(&key) => {
                 return Ok(Standing::NotCurrent);
@@ -63,7 +64,7 @@ impl Handlers {
             // A retired core passes evidence to no peer, and its validator may be leaving the set.
             let state = self.authority.get_state();
             let is_current = !state.is_set_retired
-                && state.registry.get_set_number() == self.context.committee.get_number();
+                && state.registry.get_set_number() == membership.committee.get_number();
             let record = state.validators.get(accused.as_usize()).filter(|_| is_current);
             let conduct = &record.ok_or(ReadError::Starting)?.conduct;
             Ok::<_, ReadError>(evidence.get_standing(conduct, status.epoch.max(state.epoch)))

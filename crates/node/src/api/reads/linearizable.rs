@@ -1,7 +1,7 @@
 //! One validator's answer to a linearizable head query (T5).
 
 use kiravale_consensus::Phase;
-use kiravale_types::{Header, Role};
+use kiravale_types::{Committee, Header, Role};
 use tokio::time::{Instant, timeout};
 
 use super::budget::ReadClass;
@@ -18,18 +18,20 @@ impl Handlers {
         call: ReadCall,
     ) -> Result<ReadResponse, ReadError> {
         self.reserve_call(call, ReadClass::Essential, 0).await?;
+        // In this order the status is of `committee` or of a later set.
+        let committee = &self.context.get_membership().committee;
         let status = self.context.core.get_status();
         if status.phase != Phase::Voting {
             return Err(ReadError::NotLinearizable);
         }
-        let genesis_hash = Header::new_genesis(&self.context.committee).compute_hash();
+        let genesis_hash = Header::new_genesis(committee).compute_hash();
         let deadline = Instant::now() + FRESH_HEAD_TIMEOUT;
         let mut head_changes = self.head_changes.subscribe();
         loop {
             let head = self.context.ledger.get_head();
             if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
                 if let Some(head) = &head {
-                    self.check_set_is_current()?;
+                    self.check_set_is_current(committee)?;
                     if let (Role::Auditor, Some(server)) =
                         (call.caller.role, self.catch_up_server.get())
                     {
@@ -48,12 +50,14 @@ impl Handlers {
         }
     }
 
-    /// Fails if the ledger ends at the seal that retires this validator's set: the next set may have committed
+    /// Fails if the ledger has the seal that retires `committee`: the next set may have committed
     /// beyond it (B8).
-    fn check_set_is_current(&self) -> Result<(), ReadError> {
+    fn check_set_is_current(&self, committee: &Committee) -> Result<(), ReadError> {
         let state = self.context.ledger.get_chain_state();
-        let is_retired = state.is_set_retired
-            && state.header.height >= self.context.committee.get_first_height();
+        let next_block_set_number =
+            state.registry.get_set_number() + u64::from(state.is_set_retired);
+        let is_retired =
+            next_block_set_number.max(self.authority.get_set_number()) > committee.get_number();
         if is_retired { Err(ReadError::NotLinearizable) } else { Ok(()) }
     }
 }

@@ -378,7 +378,7 @@ impl Handlers {
         #[cfg(any(test, feature = "fault-injection"))]
         let (entries, receipt) =
             self.reads.false_history.falsify(&call.caller.key, entries, receipt);
-        let receipt = receipt.sign(self.context.committee.get_ledger_id(), &self.context.key);
+        let receipt = receipt.sign(&self.context.ledger_id, &self.context.get_membership().key);
         Ok(ReadResponse { entries, receipt })
     }
 

@@ -166,7 +166,8 @@ impl Handlers {
 
     fn is_flagged(&self) -> bool {
         let status = self.context.core.get_status();
-        status.peers.get(self.context.own_index.as_usize()).is_some_and(|own| own.is_flagged)
+        let own_index = self.context.get_membership().find_own_index();
+        own_index.and_then(|it| status.peers.get(it.as_usize())).is_some_and(|own| own.is_flagged)
     }
 }
 

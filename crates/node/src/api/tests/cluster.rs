@@ -24,7 +24,9 @@ use super::lying_server::{LyingService, Tampering};
 use crate::api::grpc::GrpcService;
 use crate::api::{Api, ApiContext, listener};
 use crate::common::core_handle::CoreHandle;
+use crate::common::membership::OwnMembership;
 use crate::common::verification::VerificationPool;
+use crate::storage::ledger_thread::LedgerObserver;
 
 /// It only turns a hang into a failure.
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -97,8 +99,12 @@ impl Cluster {
                 tampering: validator.tampering.clone(),
             };
             tokio::spawn(async move {
-                let connections =
-                    listener::accept_connections(&handlers, service, listener, |it| it);
+                let connections = listener::accept_connections(
+                    &handlers,
+                    service,
+                    listener::accept_streams(listener),
+                    |it| it,
+                );
                 tokio::join!(connections, handlers.run_tasks());
             })
         });
@@ -195,16 +201,16 @@ impl FakeValidator {
         let worker = verification.clone();
         thread::spawn(move || worker.run_primary_worker());
         let api = Api::new(ApiContext {
-            key_succession: Default::default(),
             clock: Arc::new(crate::common::clock::WallClock::load(
                 directory,
                 &kiravale_ledger::StorageKey::PUBLIC,
                 Duration::ZERO,
             )),
-            initial_state: Arc::new(kiravale_types::ChainState::new_genesis(&fixture.committee)),
-            committee: fixture.committee.clone(),
-            own_index,
-            key: fixture.validator_keys[own_index.as_usize()].clone(),
+            ledger_id: *fixture.committee.get_ledger_id(),
+            membership: OwnMembership::create_receiver(
+                &fixture.committee,
+                &fixture.validator_keys[own_index.as_usize()],
+            ),
             ledger: ledger.get_reader(),
             core,
             verification,
@@ -230,8 +236,9 @@ impl FakeValidator {
     /// Reports the evidence so far as durable.
     pub fn sync_evidence(&self) {
         let (context, evidence) = (&self.api.0.context, self.evidence.lock());
-        let accused =
-            evidence.iter().filter_map(|it| context.committee.find_validator(&it.accused));
+        let accused = evidence
+            .iter()
+            .filter_map(|it| context.get_membership().committee.find_validator(&it.accused));
         *context.core.durably_accused.lock() = accused.collect();
     }
 

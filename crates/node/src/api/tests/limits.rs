@@ -195,8 +195,8 @@ async fn uploads_beyond_the_rate_wait_at_a_client_without_credit_and_delay_none_
 
     // The first upload takes the rate of 80 s, and the second starts the throttling.
     let uploads = &cluster.validators[0].api.0.uploads;
-    let _permits =
-        [3_000_000_000, 1].map(|it| uploads.request_permit(ValidatorIndex(1), Read::Start(it)));
+    let _permits = [3_000_000_000, 1]
+        .map(|it| uploads.request_permit(kiravale_types::MemberId(1), Read::Start(it)));
     wait_until(|| *uploads.watch_throttling().borrow()).await;
     stub.get_status(build_call(v1::GetStatusRequest {}, &token)).await.unwrap();
     let sign_document = |number: u64| cluster.sign_request(number.into(), &[1; MAX_PAYLOAD_BYTES]);

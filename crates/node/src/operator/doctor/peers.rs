@@ -14,8 +14,8 @@ use tokio::time::timeout;
 
 use super::{Finding, Severity, Subject};
 use crate::DataDirectory;
+use crate::api::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use crate::common::clock::{MAX_STEP_MS, STEP_ADVICE};
-use crate::monitoring::{MAX_LEDGER_TIME_LEAD, check_readiness};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_CLOCK_OFFSET_MS: u64 = 1_000;

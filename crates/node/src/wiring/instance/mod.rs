@@ -25,12 +25,12 @@ use self::threads::Worker;
 #[cfg(feature = "fault-injection")]
 use super::faults::apply_fault_changes;
 use crate::DataDirectory;
-use crate::api::{Api, ApiContext};
+use crate::api::{Api, ApiContext, accept_streams};
 use crate::common::clock::WallClock;
 use crate::common::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
 use crate::common::faults::{CoreFaults, FaultSettings};
-use crate::common::membership::create_client;
+use crate::common::membership::{OwnMembership, create_client};
 use crate::common::queue::WorkQueue;
 use crate::common::verification::VerificationPool;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
@@ -136,13 +136,16 @@ impl Instance {
         });
         let reader = ledger.get_reader();
         let trade_index = open_trade_index(directory, &keys.storage)?;
-        let api = Api::new(ApiContext {
-            initial_state: state,
-            clock: clock.clone(),
+        let (_, membership) = watch::channel(Arc::new(OwnMembership {
             committee: committee.clone(),
-            own_index,
             key: key.clone(),
             key_succession: load_key_succession(&directory.path),
+            is_voter: !is_follower,
+        }));
+        let api = Api::new(ApiContext {
+            ledger_id: *committee.get_ledger_id(),
+            membership,
+            clock: clock.clone(),
             ledger: reader.clone(),
             core: core.clone(),
             verification: verification_pool.clone(),
@@ -300,7 +303,7 @@ impl Instance {
                 );
             }
             if let Some(listener) = api_listener {
-                tokio::spawn(api.serve(listener, wrap_stream));
+                tokio::spawn(api.serve(accept_streams(listener), wrap_stream));
             }
             let Some(listener) = peer_listener else { return };
             if is_follower {
