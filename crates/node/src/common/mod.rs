@@ -11,5 +11,6 @@ pub mod logging;
 pub mod membership;
 pub mod metrics;
 pub mod process_limits;
+pub mod progress;
 pub mod queue;
 pub mod verification;

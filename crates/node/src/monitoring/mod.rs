@@ -4,7 +4,6 @@
 //! updated by the validator's threads.
 
 mod http_server;
-mod progress;
 mod scrape;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -24,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::http_server::serve_plain_http;
-pub(crate) use self::progress::ProgressProbes;
 use crate::api::Api;
+use crate::common::progress::ProgressProbes;
 use crate::membership::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;

@@ -78,7 +78,7 @@ async fn a_gap_of_all_sources_is_downloaded_in_ranges_of_the_requested_length() 
     };
     let network = connect_nodes(&fixture, readers, forge_ancestor, false).await;
     ledger.import(download_first_range(&network).await.unwrap()).unwrap();
-    let probes = crate::monitoring::ProgressProbes::default();
+    let probes = crate::common::progress::ProgressProbes::default();
     probes.watch_ledger_thread(ledger.get_reader(), || Duration::MAX);
     assert_eq!(probes.measure_steps(), [("ledger", Duration::MAX)]);
     let error = import_ranges(&network, &mut ledger, Height(BLOCK_COUNT / 8)).unwrap_err();

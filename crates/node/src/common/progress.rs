@@ -1,4 +1,4 @@
-//! Finds the threads of an instance that hang.
+//! Finds the threads that hang.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -52,7 +52,7 @@ impl ProgressProbes {
         });
     }
 
-    pub(super) fn clear(&self) {
+    pub fn clear(&self) {
         self.0.lock().clear();
     }
 
@@ -60,7 +60,7 @@ impl ProgressProbes {
         self.0.lock().iter().map(|(name, probe)| (*name, probe())).collect()
     }
 
-    pub(super) fn find_hung_thread(&self) -> Option<(&'static str, Duration)> {
+    pub fn find_hung_thread(&self) -> Option<(&'static str, Duration)> {
         let longest = self.measure_steps().into_iter().max_by_key(|step| step.1);
         // Recovery has no watched thread. It may take hours, so each file operation is one step.
         let longest = longest.unwrap_or_else(|| ("recovery", measure_pending_file_operation()));
