@@ -20,7 +20,7 @@ use crate::evidence::submit_and_observe;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::get_height;
 use crate::timeline::PageQuery;
-use crate::{Error, ValidatorClient};
+use crate::{Error, Replica, ValidatorClient};
 
 /// A read waits this long for its evidence to be taken, so that a short-lived process submits it
 /// too, and as long again if it must be repeated. The submission then continues in the background.
@@ -79,8 +79,7 @@ pub(crate) async fn report_false_read(
     let epoch = recent_head.as_ref().map(|head| head.header.epoch);
     let recent_height = get_height(&recent_head);
     let evidence = Evidence::from_false_read(&committee, read.clone(), recent_head);
-    // A replica's key is no validator's, so it cannot be flagged.
-    if committee.find_validator(&evidence.accused).is_some() {
+    if validator == Replica::INDEX || committee.find_validator(&evidence.accused).is_some() {
         if let Some(observer) = &identity.config.read_observer {
             observer.observe_evidence(validator, &evidence, fault.is_some());
         }

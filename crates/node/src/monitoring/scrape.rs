@@ -109,7 +109,7 @@ impl Scrape {
         self.add_gauge("view", "The BFT view, or 0 in optimistic mode.", status.view.0 as f64)?;
         let help = "The bytes that its lane still admits.";
         self.add_gauge("lane_free_window_bytes", help, status.free_window_bytes as f64)?;
-        let conviction_count = status.convictions.len() as f64;
+        let conviction_count = (status.convictions.len() + status.replica_convictions.len()) as f64;
         self.add_gauge("convictions", "The evidence entries in the ledger.", conviction_count)?;
         let quorum = committee.get_quorum() as f64;
         self.add_gauge("quorum_size", "The validators that a commit needs.", quorum)?;

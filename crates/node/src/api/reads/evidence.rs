@@ -33,7 +33,7 @@ pub(in crate::api) enum EvidenceRefusal {
 
 impl Handlers {
     /// Verifies the canonical encoding `bytes`, and hands the evidence to the core. It reports new
-    /// evidence only once the vote log, or in a replica the ledger, has evidence against the accused.
+    /// evidence only once the vote log or the ledger has evidence against the accused.
     pub(in crate::api) async fn submit_evidence(
         &self,
         call: ReadCall,
@@ -50,30 +50,28 @@ impl Handlers {
         let evidence: Evidence = decode(&bytes)?;
         let membership = self.context.get_membership();
         let committee = membership.committee.clone();
-        let verify = move || Ok((evidence.verify_in_ledger(&committee), evidence));
+        let verify = move || Ok((evidence.verify_offense(&committee, true), evidence));
         let verification = self.reads.threads.run_read(ReadClass::Essential, verify);
         let (result, evidence) = verification.await.map_err(ReadError::from)?;
-        let is_retired = |key| membership.committee.find_member(key).is_some();
-        let accused = match result {
-            Err(EvidenceError::UnknownKey(key)) if is_retired(&key) => {
-                return Ok(Standing::NotCurrent);
-            }
-            result => result?,
-        };
+        result?;
+        let accused = membership.committee.find_validator(&evidence.accused);
         let get_standing = || {
             // A retired core passes evidence to no peer, and its validator may be leaving the set.
             let state = self.authority.get_state();
             let is_current = !state.is_set_retired
                 && state.registry.get_set_number() == membership.committee.get_number();
-            let record = state.validators.get(accused.as_usize()).filter(|_| is_current);
-            let conduct = &record.ok_or(ReadError::Starting)?.conduct;
-            Ok::<_, ReadError>(evidence.get_standing(conduct, status.epoch.max(state.epoch)))
+            if !is_current {
+                return Err(EvidenceRefusal::from(ReadError::Starting));
+            }
+            let standing = evidence.find_standing(&state, status.epoch.max(state.epoch));
+            Ok(standing.ok_or(EvidenceError::UnknownKey(evidence.accused))?)
         };
         let (core, standing) = (&self.context.core, get_standing()?);
         // The core judges again, with a state that may be newer.
         core.submit_evidence(evidence.clone());
         let deadline = Instant::now() + STORAGE_TIMEOUT;
-        while !core.durably_accused.lock().contains(accused) && get_standing()? == Standing::New {
+        let is_durable = || accused.is_some_and(|it| core.durably_accused.lock().contains(it));
+        while !is_durable() && get_standing()? == Standing::New {
             if Instant::now() >= deadline {
                 return Err(ReadError::Behind.into());
             }
