@@ -24,9 +24,10 @@ const FILE_NAMES: [&str; 2] = ["vote-log/000000000001.log", "vote-log/0000000000
 const FILE_HEADER_BYTES: usize = 44;
 const RECORD_HEADER_BYTES: usize = 28;
 const MARKER_OFFSETS: std::ops::Range<usize> = 16..24;
+const PARITY_SLOTS: [std::ops::Range<usize>; 2] = [4096..12288, 12288..20480];
 const PAYLOAD: &[u8] = b"vote";
 
-/// The input is the two files of a log. The checksums of their headers are repaired.
+/// The input is the two files of a log. The checksums of their headers and parity slots are repaired.
 pub struct LogFileTarget([Bytes; 2]);
 
 /// Starts a core on edited records, which stand for damage that the checksums miss.
@@ -72,6 +73,9 @@ impl Target for LogFileTarget {
                 if let Some(header) = file.get_mut(range.clone()) {
                     repair_checksum(header, range.start);
                 }
+            }
+            for slot in PARITY_SLOTS {
+                file.get_mut(slot).into_iter().for_each(|slot| repair_checksum(slot, 0));
             }
             file_system.write_file(Path::new(name), &file);
         }

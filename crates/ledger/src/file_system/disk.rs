@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -20,10 +20,6 @@ use super::open::{open_regular_file, remove_irregular_file};
 use super::pinned_directory::PinnedDirectory;
 use super::timing::OperationTimer;
 use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation, holes};
-
-/// How long [`FileSystem::read_range`] retries an unreadable sector. No peer has a copy of the vote log.
-const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
-const READ_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The real file system. Every write and fsync of this crate goes through it.
 #[derive(Debug, Default, Clone)]
@@ -227,6 +223,7 @@ impl Disk {
 
 impl FileSystem for Disk {
     type File = DiskFile;
+    const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::from_secs(10);
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
         let _timer = OperationTimer::new();
@@ -249,21 +246,13 @@ impl FileSystem for Disk {
     }
 
     /// It reads the device, because the page cache may hold bytes whose write has failed.
-    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
-        let deadline = Instant::now() + UNREADABLE_SECTOR_TIMEOUT;
-        loop {
-            let bytes = read_from_device(path, offsets.clone())?;
-            let end_offset = offsets.start + bytes.len() as u64;
-            if end_offset == offsets.end {
-                return Ok(bytes);
-            }
+    fn read_prefix(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
+        let bytes = read_from_device(path, offsets.clone())?;
+        if offsets.start + (bytes.len() as u64) < offsets.end {
+            self.check_directories()?;
             check_file_readable(path)?;
-            if Instant::now() >= deadline {
-                let message = format!("byte {end_offset} is unreadable");
-                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
-            }
-            std::thread::sleep(READ_RETRY_INTERVAL);
         }
+        Ok(bytes)
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<DiskFile> {
@@ -399,6 +388,10 @@ impl AppendFile for DiskFile {
 
     fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()> {
         self.write_at(bytes, 0)
+    }
+
+    fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(bytes, offset)
     }
 
     fn truncate_file(&self, length: u64) -> io::Result<()> {

@@ -1,17 +1,18 @@
 //! A deterministic file system in memory that loses or tears unsynced writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{AppendFile, DiskFaults, FileSystem};
+use super::{AppendFile, BLOCK_BYTES, DiskFaults, FileSystem};
 
 /// A [`FileSystem`] in memory. Clones share it.
 #[derive(Debug, Default, Clone)]
@@ -51,6 +52,10 @@ struct Content {
     untruncated: Option<Vec<u8>>,
     /// The old content, of which `bytes` has overwritten a prefix.
     overwritten: Vec<u8>,
+    /// The offset and the previous bytes of each unsynced [`AppendFile::overwrite_bytes`].
+    unsynced_overwrites: Vec<(usize, Vec<u8>)>,
+    /// The offsets of the sectors that cannot be read until they are written.
+    unreadable_offsets: BTreeSet<usize>,
 }
 
 impl MemoryFileSystem {
@@ -81,6 +86,12 @@ impl MemoryFileSystem {
         for inode in state.files.values() {
             inode.lock().tear_unsynced_bytes(&mut random);
         }
+    }
+
+    /// Makes the sector at `offset` of the file `path` unreadable until it is written.
+    pub fn set_unreadable_sector(&self, path: &Path, offset: usize) -> io::Result<()> {
+        self.find_inode(path)?.lock().unreadable_offsets.insert(offset - offset % BLOCK_BYTES);
+        Ok(())
     }
 
     /// Returns an independent, fully synced copy without faults: a backup.
@@ -125,6 +136,7 @@ impl MemoryFileSystem {
 
 impl FileSystem for MemoryFileSystem {
     type File = MemoryFile;
+    const UNREADABLE_SECTOR_TIMEOUT: Duration = Duration::ZERO;
 
     fn create_directory(&self, _: &Path) -> io::Result<()> {
         self.0.lock().count_operation().map(drop)
@@ -140,10 +152,13 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.find_inode(path)?.lock().read_bytes().len() as u64)
     }
 
-    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
-        let bytes = Bytes::from(self.find_inode(path)?.lock().read_bytes());
-        let part = bytes.get(offsets.start as usize..offsets.end as usize);
-        Ok(bytes.slice_ref(part.ok_or(io::ErrorKind::UnexpectedEof)?))
+    fn read_prefix(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
+        let inode = self.find_inode(path)?;
+        let content = inode.lock();
+        let (bytes, start) = (Bytes::from(content.read_bytes()), offsets.start as usize);
+        let unreadable = content.unreadable_offsets.range(start - start % BLOCK_BYTES..).next();
+        let end = bytes.len().min(offsets.end as usize).min(*unreadable.unwrap_or(&usize::MAX));
+        Ok(bytes.slice(start.min(end)..end))
     }
 
     fn open_file(&self, path: &Path, length: u64) -> io::Result<MemoryFile> {
@@ -185,7 +200,7 @@ impl FileSystem for MemoryFileSystem {
 impl AppendFile for MemoryFile {
     fn append_slices(&self, slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         let result = self.file_system.0.lock().count_operation()?.check_write();
-        let bytes = &mut self.inode.lock().bytes;
+        let Content { bytes, unreadable_offsets, .. } = &mut *self.inode.lock();
         let old_length = bytes.len();
         for slice in slices {
             bytes.extend_from_slice(slice);
@@ -193,12 +208,23 @@ impl AppendFile for MemoryFile {
         if result.is_err() {
             bytes.truncate(old_length.midpoint(bytes.len()));
         }
+        unreadable_offsets.retain(|offset| !(old_length..bytes.len()).contains(offset));
         result
     }
 
     fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()> {
         self.inode.lock().start_overwriting(usize::MAX);
         self.append_slices(&mut [IoSlice::new(bytes)])
+    }
+
+    fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file_system.0.lock().count_operation()?.check_write()?;
+        let content = &mut *self.inode.lock();
+        let offsets = offset as usize..offset as usize + bytes.len();
+        content.unreadable_offsets.retain(|offset| !offsets.contains(offset));
+        content.unsynced_overwrites.push((offsets.start, content.bytes[offsets.clone()].to_vec()));
+        content.bytes[offsets].copy_from_slice(bytes);
+        Ok(())
     }
 
     fn truncate_file(&self, length: u64) -> io::Result<()> {
@@ -262,6 +288,7 @@ impl Content {
     fn mark_synced(&mut self) {
         self.synced_length = self.bytes.len();
         self.untruncated = None;
+        self.unsynced_overwrites.clear();
     }
 
     fn tear_unsynced_bytes(&mut self, random: &mut SmallRng) {
@@ -277,6 +304,14 @@ impl Content {
         }
         if let Some(bytes) = self.untruncated.take().filter(|_| random.random()) {
             self.bytes = bytes;
+        }
+        for (offset, previous_bytes) in self.unsynced_overwrites.iter().rev() {
+            let bytes = &mut self.bytes[*offset..][..previous_bytes.len()];
+            match random.random_range(0..3) {
+                0 => {}
+                1 => bytes.copy_from_slice(previous_bytes),
+                _ => bytes.fill(0),
+            }
         }
         self.mark_synced();
     }

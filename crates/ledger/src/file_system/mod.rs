@@ -14,6 +14,7 @@ mod timing;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use bytes::Bytes;
 pub use device::read_from_device;
@@ -68,6 +69,8 @@ fn begin_operation(operation: FileOperation, path: &Path) -> io::Result<Operatio
 pub trait FileSystem: Clone {
     /// An open file.
     type File: AppendFile;
+    /// How long the recovery of the vote log retries an unreadable sector. No peer has a copy of it.
+    const UNREADABLE_SECTOR_TIMEOUT: Duration;
 
     /// Durably creates `directory` unless it exists.
     fn create_directory(&self, directory: &Path) -> io::Result<()>;
@@ -75,11 +78,14 @@ pub trait FileSystem: Clone {
     fn list_files(&self, directory: &Path) -> io::Result<Vec<String>>;
     /// Returns the number of bytes that [`FileSystem::read_file`] would read.
     fn measure_file(&self, path: &Path) -> io::Result<u64>;
-    /// Reads all of `offsets`. A sector that stays unreadable is [`io::ErrorKind::UnexpectedEof`].
-    fn read_range(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes>;
-    /// Reads a whole file, with the errors of [`FileSystem::read_range`].
+    /// Reads `offsets` up to the first byte that is missing or in an unreadable sector. An outage of
+    /// the whole file or device is an error.
+    fn read_prefix(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes>;
+    /// Reads a whole file. An unreadable sector is [`io::ErrorKind::UnexpectedEof`].
     fn read_file(&self, path: &Path) -> io::Result<Bytes> {
-        self.read_range(path, 0..self.measure_file(path)?)
+        let length = self.measure_file(path)?;
+        let bytes = self.read_prefix(path, 0..length)?;
+        (bytes.len() as u64 == length).then_some(bytes).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
     /// Opens or creates a file, and truncates it to `length` bytes.
     fn open_file(&self, path: &Path, length: u64) -> io::Result<Self::File>;
@@ -100,6 +106,8 @@ pub trait AppendFile {
     fn append_slices(&self, slices: &mut [IoSlice<'_>]) -> io::Result<()>;
     /// Overwrites the start of a file that [`FileSystem::overwrite_file`] opened.
     fn overwrite_start(&self, bytes: &[u8]) -> io::Result<()>;
+    /// Overwrites durable bytes at `offset`. It does not move the end at which appends continue.
+    fn overwrite_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Truncates the file to `length` bytes. No append may follow.
     fn truncate_file(&self, length: u64) -> io::Result<()>;
     /// Makes the content and the length durable.

@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use bytes::Bytes;
 
 use super::authentication::{Tag, TagChain};
-use super::format::FileHeader;
+use super::format::{FileHeader, parse_file};
+use super::parity::LastGroup;
 use super::{LogDirectory, VoteLog};
 use crate::file_system::measure_content_length;
 use crate::store::ignore_damage;
@@ -56,7 +57,10 @@ impl LogChecker {
     pub fn check_files(&self) -> io::Result<LogCheck> {
         let sequences = self.directory.list_sequences()?;
         let create_chain = |header: &FileHeader| TagChain::new(&self.key, header);
-        let files = match self.directory.parse_files(None, |it| self.open_file(it), create_chain) {
+        let files = self.directory.parse_files(|path| {
+            parse_file(self.open_file(path.to_owned())?, LastGroup::default(), None, create_chain)
+        });
+        let files = match files {
             Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error.to_string()),
             files => files?,
         };
@@ -67,6 +71,7 @@ impl LogChecker {
             Ok(_) => "its last records are missing".to_owned(),
             Err(reason) => reason,
         };
+        self.directory.file_system.check_directories()?;
         let is_unchanged = sequences.last() <= Some(&self.sequence)
             && sequences == self.directory.list_sequences()?;
         Ok(if is_unchanged { LogCheck::Damaged(reason) } else { LogCheck::Inconclusive })

@@ -1,17 +1,21 @@
 //! The encoding of one vote log file, and the distinction between a torn tail and corruption (D1).
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::{decode, encode};
 
+use super::parity::{LastGroup, PARITY_AREA_BYTES};
 use super::reader::FileReader;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 
 const MAGIC: [u8; 7] = *b"KVVOTES";
-/// Version 1 has the same framing, but neither MACs nor padding. It is only read.
-pub const VERSION: u8 = 2;
+/// Version 2 has no parity area. Version 1 has neither MACs nor padding either, and is only read.
+pub const VERSION: u8 = 3;
+/// The unit that a power loss can destroy while the disk writes any part of it.
+pub const SECTOR_BYTES: usize = 4096;
 pub const FILE_HEADER_BYTES: usize = 40 + CHECKSUM_BYTES;
 pub const RECORD_HEADER_BYTES: usize = 24 + CHECKSUM_BYTES;
 pub const SYNC_MARK_BYTES: u64 = 16 + CHECKSUM_BYTES as u64;
@@ -58,6 +62,7 @@ pub struct ParsedFile<P> {
     pub length: u64,
     /// Whether an end-of-file record follows.
     pub has_successor: bool,
+    pub last_group: LastGroup,
 }
 
 impl FileHeader {
@@ -67,8 +72,14 @@ impl FileHeader {
         bytes
     }
 
+    /// Returns the offsets of the parity slots, which follow the records of the file's creation.
+    pub fn get_parity_area(&self) -> Option<Range<u64>> {
+        let start = self.initial_length.checked_sub(PARITY_AREA_BYTES as u64)?;
+        (self.version >= 3).then_some(start..self.initial_length)
+    }
+
     /// Returns `None` for a damaged header, and an error for an intact one of another version.
-    fn decode(file: &[u8]) -> io::Result<Option<Self>> {
+    pub fn decode(file: &[u8]) -> io::Result<Option<Self>> {
         let content = file.get(..FILE_HEADER_BYTES).and_then(|bytes| verify_checksum(bytes, 0));
         match content.and_then(|content| decode::<([u8; 7], Self)>(content).ok()) {
             Some((MAGIC, header @ Self { version: 1..=VERSION, .. })) => Ok(Some(header)),
@@ -111,11 +122,13 @@ impl SyncMark {
 /// Parses a file, and passes its payloads to the result of `create_payloads`. The inner error says
 /// why it is corrupt.
 pub fn parse_file<P: Extend<(u64, Bytes)>>(
-    read_part: impl FnMut(u64) -> io::Result<Bytes>,
+    mut read_part: impl FnMut(u64) -> io::Result<Bytes>,
+    last_group: LastGroup,
     sync_mark: Option<SyncMark>,
     create_payloads: impl Fn(&FileHeader) -> P,
 ) -> io::Result<Result<ParsedFile<P>, String>> {
-    let mut file = FileReader::new(read_part);
+    let mut file =
+        FileReader::new(|offset| Ok(last_group.restore_part(offset, read_part(offset)?)));
     let Some(header) = FileHeader::decode(&file.read_bytes(0, FILE_HEADER_BYTES)?)? else {
         return Ok(Err("its header is invalid".to_owned()));
     };
@@ -137,8 +150,11 @@ pub fn parse_file<P: Extend<(u64, Bytes)>>(
             }
             _ => break,
         }
+        if header.get_parity_area().is_some_and(|area| area.start == offset as u64) {
+            offset += file.read_bytes(offset, PARITY_AREA_BYTES)?.len();
+        }
     }
-    let mut synced_offset = header.initial_length;
+    let mut synced_offset = header.initial_length.max(last_group.synced_length);
     for start in (offset..).step_by(SEARCH_BYTES) {
         let bytes = file.read_bytes(start, SEARCH_BYTES + RECORD_HEADER_BYTES)?;
         synced_offset = memchr::memmem::find_iter(&bytes, &header.marker)
@@ -156,6 +172,6 @@ pub fn parse_file<P: Extend<(u64, Bytes)>>(
             "the record at offset {length} is invalid, but {synced_offset} bytes were synced"
         ))
     } else {
-        Ok(ParsedFile { header, payloads, length, has_successor })
+        Ok(ParsedFile { header, payloads, length, has_successor, last_group })
     })
 }

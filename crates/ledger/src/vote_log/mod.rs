@@ -6,7 +6,9 @@
 mod authentication;
 mod check;
 mod format;
+mod parity;
 mod reader;
+mod sector_reader;
 mod writer;
 
 use std::io::{self, ErrorKind};
@@ -16,21 +18,21 @@ use authentication::{Tag, TagChain};
 use bytes::Bytes;
 pub use check::{LogCheck, LogChecker};
 use format::{FILE_HEADER_BYTES, FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMark, VERSION};
+use parity::LastGroup;
 use reader::FileRecords;
+use sector_reader::SectorReader;
 use writer::{FileWriter, compute_initial_length};
 
 use crate::file_system::ignore_not_found;
 use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
-/// Holds the [`SyncMark`] of the last sync, the only evidence that the last group was not torn. It
-/// is never synced itself: an older or invalid mark only makes recovery detect less.
+/// Holds the [`SyncMark`] of the last sync. It is never synced itself: an older or invalid mark only
+/// makes recovery detect less.
 pub(crate) const SYNC_MARK_FILE: &str = "sync-mark";
 /// The last pruned file, until a rotation reuses it.
 const SPARE_FILE: &str = "spare.tmp";
 /// Recovery reads the unused part of a reused file too.
 const MAX_REUSED_BYTES: u64 = 96 << 20;
-/// The length of one read of a recovery.
-const RECOVERY_READ_BYTES: u64 = 2 << 20;
 
 /// A write-ahead log. After a failed write or fsync every further call fails (D1); a new
 /// [`VoteLog::open`] recovers it.
@@ -121,13 +123,21 @@ impl<F: FileSystem> VoteLog<F> {
         // A file's name must be durable before its predecessor says that it exists.
         log.directory.sync_names()?;
         log.directory.rename_damaged_files(files[0].header.sequence)?;
-        for ParsedFile { header, length, .. } in files.iter().filter(|file| !file.has_successor) {
+        for file in files.iter().filter(|file| !file.has_successor) {
+            let ParsedFile { header, length, last_group, .. } = file;
             let path = log.directory.get_path(header.sequence);
             let file = log.directory.file_system.open_file(&path, *length)?;
+            if let Some((offset, sector)) = &last_group.restored_sector
+                && offset + sector.len() as u64 <= *length
+            {
+                tracing::warn!(?path, offset, "restoring a sector of the vote log from its parity");
+                file.overwrite_bytes(*offset, sector)?;
+            }
             // The truncation must be durable before new records replace the torn ones.
             file.sync_data()?;
-            let writer = FileWriter::new(file, key, header, *length, last_tag);
+            let mut writer = FileWriter::new(file, key, header, *length, last_tag);
             if header.sequence == log.sequence {
+                writer.resume_file(last_group.number)?;
                 log.writer = Some(writer);
             } else {
                 writer.end_file()?;
@@ -204,6 +214,11 @@ impl<F: FileSystem> VoteLog<F> {
         self.writer.as_ref().map_or(0, FileWriter::get_length)
     }
 
+    /// Returns whether the newest file has an earlier format, which the next rotation replaces.
+    pub fn has_outdated_format(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| !writer.has_parity())
+    }
+
     fn new_lost(file_system: F, directory: &Path, key: &StorageKey) -> io::Result<Self> {
         let directory = LogDirectory { file_system, path: directory.to_owned() };
         let sequence = directory.list_sequences()?.pop().unwrap_or(0);
@@ -242,10 +257,7 @@ impl<F: FileSystem> VoteLog<F> {
         let file = file_system.overwrite_file(&temporary_path, MAX_REUSED_BYTES)?;
         let last_tag = self.writer.as_ref().map(|writer| writer.last_tag).unwrap_or_default();
         let mut writer = FileWriter::new(file, &self.key, &header, 0, last_tag);
-        for parts in records {
-            writer.append_record(parts.as_ref())?;
-        }
-        writer.sync_file()?;
+        writer.initialize_file(records)?;
         file_system.rename_file(&temporary_path, &self.directory.get_path(self.sequence))?;
         self.directory.sync_names()?;
         Ok(self.writer.replace(writer))
@@ -321,29 +333,31 @@ impl<F: FileSystem> LogDirectory<F> {
         let path = self.path.join(SYNC_MARK_FILE);
         // One byte beyond a mark makes it invalid.
         let read_mark =
-            |length: u64| self.file_system.read_range(&path, 0..length.min(SYNC_MARK_BYTES + 1));
+            |length: u64| self.file_system.read_prefix(&path, 0..length.min(SYNC_MARK_BYTES + 1));
         let sync_mark = match self.file_system.measure_file(&path).and_then(read_mark) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
-            {
-                None
-            }
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
             bytes => SyncMark::decode(&bytes?),
         };
-        let open_file = |path: PathBuf| {
-            let length = self.file_system.measure_file(&path)?;
-            Ok(move |offset| {
-                self.file_system.read_range(&path, offset..length.min(offset + RECOVERY_READ_BYTES))
-            })
-        };
-        self.parse_files(sync_mark, open_file, |it| FileRecords::new(key, it, create_filter()))
+        self.parse_files(|path| {
+            let mut reader = SectorReader::open(&self.file_system, path)?;
+            let last_group = LastGroup::read(&mut reader)?;
+            let file = format::parse_file(
+                |offset| reader.read_part(offset..u64::MAX),
+                last_group,
+                sync_mark,
+                |header| FileRecords::new(key, header, create_filter()),
+            )?;
+            // Without parity, any unreadable sector may hold a vote that was sent.
+            if !file.as_ref().is_ok_and(|file| file.header.get_parity_area().is_some()) {
+                reader.limit_unreadable_sectors(0..u64::MAX, 0)?;
+            }
+            Ok(file)
+        })
     }
 
-    fn parse_files<R: FnMut(u64) -> io::Result<Bytes>, P: Extend<(u64, Bytes)>>(
+    fn parse_files<P>(
         &self,
-        sync_mark: Option<SyncMark>,
-        open_file: impl Fn(PathBuf) -> io::Result<R>,
-        create_payloads: impl Fn(&FileHeader) -> P,
+        parse_file: impl Fn(&Path) -> io::Result<Result<ParsedFile<P>, String>>,
     ) -> io::Result<Result<Vec<ParsedFile<P>>, String>> {
         let mut files: Vec<ParsedFile<P>> = Vec::new();
         for sequence in self.list_sequences()?.into_iter().rev() {
@@ -352,8 +366,7 @@ impl<F: FileSystem> LogDirectory<F> {
                 break;
             }
             let path = self.get_path(sequence);
-            let parse_file = |read_part| format::parse_file(read_part, sync_mark, &create_payloads);
-            let file = match open_file(path.clone()).and_then(parse_file) {
+            let file = match parse_file(&path) {
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(error.to_string()),
                 file => file?,
             };
@@ -380,8 +393,8 @@ impl<F: FileSystem> LogDirectory<F> {
         for &TagChain { header, end_tags, invalid_offset, .. } in chains {
             let (path, version) = (self.get_path(header.sequence), header.version);
             let offset = match (version, end_tags, invalid_offset) {
-                (VERSION, _, Some(offset)) => offset,
-                (VERSION, Some((previous_tag, tag)), None) => {
+                (2..=VERSION, _, Some(offset)) => offset,
+                (2..=VERSION, Some((previous_tag, tag)), None) => {
                     if continues_chain(last_tag.replace(tag), previous_tag) {
                         continue;
                     }

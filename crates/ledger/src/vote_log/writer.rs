@@ -6,26 +6,28 @@ use bytes::Bytes;
 
 use super::authentication::{CONTENT_OFFSET, FileKey, RecordKind, Tag};
 use super::format::{
-    END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SyncMark,
+    END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SECTOR_BYTES,
+    SyncMark,
 };
+use super::parity::{PARITY_AREA_BYTES, ParityEncoder};
 use crate::{AppendFile, StorageKey};
 
 /// Appends are written without waiting for a sync once this many bytes are buffered.
 const MAX_BUFFERED_BYTES: usize = 1 << 20;
 const MAX_RECORD_BYTES: usize = 64 << 20;
-/// The unit that a power loss can destroy while the disk writes any part of it.
-const SECTOR_BYTES: usize = 4096;
 const RECORD_OVERHEAD_BYTES: usize = RECORD_HEADER_BYTES + CONTENT_OFFSET;
 
 pub struct FileWriter<A> {
     file: A,
     key: FileKey,
-    marker: [u8; 8],
+    header: FileHeader,
     pub last_tag: Tag,
     buffer: Vec<u8>,
     written_length: u64,
     /// A multiple of [`SECTOR_BYTES`] after every sync, so that no append rewrites a synced vote.
     synced_length: u64,
+    /// The offset of the parity area, and the parity of the bytes written since the last sync.
+    parity: Option<(u64, Box<ParityEncoder>)>,
 }
 
 impl<A: AppendFile> FileWriter<A> {
@@ -34,12 +36,36 @@ impl<A: AppendFile> FileWriter<A> {
         Self {
             file,
             key: FileKey::new(key, header),
-            marker: header.marker,
+            header: *header,
             last_tag,
             buffer: if length == 0 { header.encode() } else { Vec::new() },
             written_length: length,
             synced_length: length,
+            parity: None,
         }
+    }
+
+    /// Durably writes a new file's `records` and its empty parity area.
+    pub fn initialize_file(&mut self, records: &[impl AsRef<[Bytes]>]) -> io::Result<()> {
+        records.iter().try_for_each(|parts| self.append_record(parts.as_ref()))?;
+        self.push_padding();
+        self.buffer.resize(self.buffer.len() + PARITY_AREA_BYTES, 0);
+        self.sync_buffer()?;
+        self.start_parity(0);
+        Ok(())
+    }
+
+    /// Prepares a recovered file for appends. Its votes may be sent again, so a slot first states
+    /// that all are durable. That slot also supersedes the one of a torn group.
+    pub fn resume_file(&mut self, last_group_number: u64) -> io::Result<()> {
+        self.sync_file()?;
+        self.start_parity(last_group_number);
+        self.write_parity()?;
+        self.file.sync_data()
+    }
+
+    pub fn has_parity(&self) -> bool {
+        self.parity.is_some()
     }
 
     /// Returns the length of the file with the buffered records.
@@ -48,7 +74,7 @@ impl<A: AppendFile> FileWriter<A> {
     }
 
     pub fn get_sync_mark(&self) -> SyncMark {
-        SyncMark { marker: self.marker, synced_length: self.synced_length }
+        SyncMark { marker: self.header.marker, synced_length: self.synced_length }
     }
 
     pub fn append_record(&mut self, parts: &[Bytes]) -> io::Result<()> {
@@ -66,6 +92,8 @@ impl<A: AppendFile> FileWriter<A> {
 
     /// Records that a newer file exists, so that its loss does not go unnoticed.
     pub fn end_file(mut self) -> io::Result<()> {
+        // The next file's header states this one's synced length.
+        self.parity = None;
         self.buffer.extend(self.encode_header(self.get_length(), END_OF_FILE, 0));
         self.sync_buffer()
     }
@@ -75,6 +103,7 @@ impl<A: AppendFile> FileWriter<A> {
             let result = self.file.append_slices(&mut [IoSlice::new(&self.buffer)]);
             result.inspect_err(|_| self.remove_unsynced_bytes())?;
             self.written_length = self.get_length();
+            self.parity.iter_mut().for_each(|(_, encoder)| encoder.append_bytes(&self.buffer));
             self.buffer.clear();
         }
         Ok(())
@@ -82,18 +111,34 @@ impl<A: AppendFile> FileWriter<A> {
 
     /// Pads the file to the end of a sector, and makes it durable.
     pub fn sync_file(&mut self) -> io::Result<()> {
+        self.push_padding();
+        self.sync_buffer()
+    }
+
+    fn push_padding(&mut self) {
         let used_bytes = (self.get_length() % SECTOR_BYTES as u64) as usize;
         if used_bytes != 0 {
             let start = used_bytes + RECORD_OVERHEAD_BYTES;
             let zeros = &[0; SECTOR_BYTES][..start.next_multiple_of(SECTOR_BYTES) - start];
             self.push_record(RecordKind::Padding, &[Bytes::from_static(zeros)]);
         }
-        self.sync_buffer()
+    }
+
+    fn start_parity(&mut self, last_group_number: u64) {
+        let encoder = ParityEncoder::new(last_group_number.wrapping_add(1), self.synced_length);
+        self.parity = self.header.get_parity_area().map(|area| (area.start, encoder.into()));
+    }
+
+    fn write_parity(&mut self) -> io::Result<()> {
+        let Some((area_offset, encoder)) = &mut self.parity else { return Ok(()) };
+        let (slot_offset, slot) = encoder.finish_group();
+        self.file.overwrite_bytes(*area_offset + slot_offset, &slot)
     }
 
     fn sync_buffer(&mut self) -> io::Result<()> {
         if self.synced_length < self.get_length() {
             self.write_buffer()?;
+            self.write_parity().inspect_err(|_| self.remove_unsynced_bytes())?;
             self.file.sync_data().inspect_err(|_| self.remove_unsynced_bytes())?;
             self.synced_length = self.written_length;
         }
@@ -119,7 +164,7 @@ impl<A: AppendFile> FileWriter<A> {
     }
 
     fn encode_header(&self, offset: u64, length: u32, payload_checksum: u32) -> Vec<u8> {
-        let (marker, synced_offset) = (self.marker, self.synced_length);
+        let (marker, synced_offset) = (self.header.marker, self.synced_length);
         RecordHeader { marker, synced_offset, length, payload_checksum }.encode(offset)
     }
 }
@@ -129,7 +174,7 @@ pub fn compute_initial_length(records: &[impl AsRef<[Bytes]>]) -> u64 {
     let record_bytes = records.iter().map(|it| RECORD_OVERHEAD_BYTES + count_bytes(it.as_ref()));
     let length = FILE_HEADER_BYTES + record_bytes.sum::<usize>();
     let padding_bytes = if length.is_multiple_of(SECTOR_BYTES) { 0 } else { RECORD_OVERHEAD_BYTES };
-    (length + padding_bytes).next_multiple_of(SECTOR_BYTES) as u64
+    ((length + padding_bytes).next_multiple_of(SECTOR_BYTES) + PARITY_AREA_BYTES) as u64
 }
 
 fn count_bytes(parts: &[Bytes]) -> usize {

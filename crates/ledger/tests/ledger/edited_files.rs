@@ -18,6 +18,7 @@ use tempfile::TempDir;
 use crate::file_editor::{EditMethod, list_stored_files};
 use crate::repair::{Peer, assert_no_wrong_answer, catch_up, scan_directory};
 use crate::support::*;
+use crate::vote_log::PARITY_AREA;
 
 const STORED_BLOCK_COUNT: u64 = 50;
 /// The blocks that the edited ledger commits before the edit, and again after it.
@@ -95,7 +96,13 @@ fn check_of_an_open_vote_log_finds_every_edit_of_its_records() {
         log.append(["third".into()]).unwrap();
         log.sync().unwrap();
         assert_eq!(checker.check_files().unwrap(), LogCheck::Intact);
-        method.edit_file(&path, &older, &mut rng).unwrap();
+        // The parity area holds no record.
+        let remove_parity = |bytes: Vec<u8>| {
+            let bytes = bytes.into_iter().enumerate();
+            Vec::from_iter(bytes.map(|(offset, it)| (!PARITY_AREA.contains(&offset)).then_some(it)))
+        };
+        let original = remove_parity(fs::read(&path).unwrap());
+        while remove_parity(method.edit_file(&path, &older, &mut rng).unwrap()) == original {}
         let result = log.create_checker().unwrap().check_files().unwrap();
         assert!(matches!(result, LogCheck::Damaged(_)), "{method:?} of {path:?}: {result:?}");
     }

@@ -1,5 +1,7 @@
 //! D1 and the log's part of D4.
 
+mod parity;
+
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -18,6 +20,8 @@ const FILE_HEADER_BYTES: usize = 44;
 const RECORD_BYTES: usize = RECORD_HEADER_BYTES + 53 + 10;
 const RECORD_HEADER_BYTES: usize = 28;
 const SECTOR_BYTES: usize = 4096;
+/// The offsets of the parity slots in a file whose first records fit into one sector.
+pub const PARITY_AREA: std::ops::Range<usize> = SECTOR_BYTES..5 * SECTOR_BYTES;
 const KEY: &StorageKey = &StorageKey::PUBLIC;
 
 type Payloads = Vec<Vec<u8>>;
@@ -56,14 +60,19 @@ fn is_lost(disk: &MemoryFileSystem) -> bool {
     matches!(open_log(disk).1, Recovery::Lost(_))
 }
 
-/// Returns a copy with one edited file and, as after a power loss or a careful edit, no sync mark.
+/// Returns a copy with one edited file and, as after a careful edit, no sync mark and no parity.
+/// `edit` gets the file without its parity area.
 fn edit_copy(
     disk: &MemoryFileSystem,
     sequence: u64,
     edit: impl FnOnce(&mut Vec<u8>),
 ) -> MemoryFileSystem {
     let mut bytes = disk.read_file(&get_path(sequence)).unwrap().to_vec();
+    bytes.drain(PARITY_AREA);
     edit(&mut bytes);
+    if bytes.len() >= PARITY_AREA.start {
+        bytes.splice(PARITY_AREA.start..PARITY_AREA.start, PARITY_AREA.map(|_| 0));
+    }
     let copy = disk.copy_files();
     copy.write_file(&get_path(sequence), &bytes);
     copy.write_file(&Path::new(DIRECTORY).join("sync-mark"), &[]);
@@ -79,7 +88,8 @@ fn edit_payloads(file: &mut Vec<u8>, edit: impl FnOnce(&mut [u8], &mut Payloads)
     for payload in payloads {
         let fields = [0, 0, payload.len() as u32, crc32fast::hash(&payload)].map(u32::to_le_bytes);
         let header = [&file[16..24], fields.as_flattened()].concat();
-        let checksum = crc32fast::hash(&header) ^ file.len() as u32;
+        let parity_bytes = if file.len() < PARITY_AREA.start { 0 } else { PARITY_AREA.len() };
+        let checksum = crc32fast::hash(&header) ^ (file.len() + parity_bytes) as u32;
         file.extend([header, checksum.to_le_bytes().into(), payload].concat());
     }
 }
@@ -97,7 +107,7 @@ fn split_payloads(file: &[u8]) -> Payloads {
 fn cut_at_every_byte_keeps_the_whole_records_through_crashes_in_recovery() {
     let (disk, _) = create_log(3);
     for length in 0..=4 * SECTOR_BYTES {
-        for operation_count in 0..8 {
+        for operation_count in 0..10 {
             let disk = edit_copy(&disk, 1, |bytes| bytes.truncate(length));
             if length < SECTOR_BYTES {
                 assert!(is_lost(&disk));
@@ -106,7 +116,7 @@ fn cut_at_every_byte_keeps_the_whole_records_through_crashes_in_recovery() {
             disk.set_operation_limit(Some(operation_count));
             let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
             let needs_padding = length % SECTOR_BYTES >= RECORD_BYTES;
-            assert_eq!(result.is_ok(), operation_count >= if needs_padding { 7 } else { 5 });
+            assert_eq!(result.is_ok(), operation_count >= if needs_padding { 9 } else { 7 });
             disk.lose_power(length as u64);
             let kept = 0..((length - RECORD_BYTES) / SECTOR_BYTES) as u8;
             let (mut log, recovery) = open_log(&disk);
@@ -154,14 +164,18 @@ fn power_loss_that_destroys_every_sector_of_an_append_keeps_the_synced_records()
 }
 
 #[test]
-fn loss_of_the_last_synced_groups_is_reported() {
+fn loss_of_the_last_synced_groups_is_repaired_or_reported() {
     let (disk, _) = create_log(200);
     let original = disk.read_file(&get_path(1)).unwrap();
     let last_sector = (original.len() - 1) / SECTOR_BYTES * SECTOR_BYTES;
     for length in [last_sector, last_sector + 30, original.len() / 2] {
         for zero_count in [original.len() - length, 0] {
             disk.write_file(&get_path(1), &[&original[..length], &vec![0; zero_count]].concat());
-            assert!(is_lost(&disk), "{length} bytes and {zero_count} zeros");
+            if (1..=SECTOR_BYTES).contains(&zero_count) {
+                assert_eq!(open_log(&disk).1, build_recovery(0..200));
+            } else {
+                assert!(is_lost(&disk), "{length} bytes and {zero_count} zeros");
+            }
         }
     }
 }
@@ -174,8 +188,10 @@ fn edits_with_recomputed_checksums_lose_the_log() {
     for (log, number) in [(&mut log, 2), (&mut open_log(&fork).0, 7)] {
         log.append(build_record(number)).and_then(|()| log.sync()).unwrap();
     }
-    let read_payloads =
-        |disk: &MemoryFileSystem| split_payloads(&disk.read_file(&get_path(1)).unwrap());
+    let read_payloads = |disk: &MemoryFileSystem| {
+        let file = disk.read_file(&get_path(1)).unwrap();
+        split_payloads(&[&file[..PARITY_AREA.start], &file[PARITY_AREA.end..]].concat())
+    };
     let is_lost_after = |edit: &dyn Fn(&mut [u8], &mut Payloads)| {
         is_lost(&edit_copy(&disk, 1, |file| edit_payloads(file, edit)))
     };
@@ -231,7 +247,7 @@ fn records_inside_a_torn_payload_do_not_turn_it_into_corruption() {
     let other_log = create_log(5).0.read_file(&get_path(1)).unwrap();
     let (disk, mut log) = create_log(0);
     // The embedded records keep their offsets, so their checksums are valid.
-    log.append([other_log.slice(SECTOR_BYTES + RECORD_BYTES - 10..)]).unwrap();
+    log.append([other_log.slice(PARITY_AREA.end + RECORD_BYTES - 10..)]).unwrap();
     log.flush().unwrap();
     let disk = edit_copy(&disk, 1, |bytes| bytes[SECTOR_BYTES + 10] ^= 1);
     assert_eq!(open_log(&disk).1, build_recovery([]));
@@ -395,19 +411,17 @@ fn log_survives_a_failed_write_that_leaves_its_sectors_unreadable() {
 }
 
 #[test]
-fn unreadable_synced_group_after_an_outdated_sync_mark_loses_the_log() {
+fn unreadable_synced_group_after_an_outdated_sync_mark_is_restored() {
     let recovery = recover_with_unreadable_tail(|_, directory, mut log| {
         let mark_path = directory.join("sync-mark");
         let outdated_mark = std::fs::read(&mark_path).unwrap();
         log.append(build_record(1)).and_then(|()| log.sync()).unwrap();
         std::fs::write(mark_path, outdated_mark).unwrap();
     });
-    assert!(matches!(recovery, Recovery::Lost(_)), "{recovery:?}");
+    assert_eq!(recovery, build_recovery(0..2));
 }
 
-/// The files equal those of the previous test, so a fix needs a durable sync mark.
 #[test]
-#[should_panic(expected = "byte 8192 is unreadable")]
 fn log_survives_a_power_loss_that_leaves_an_unsynced_sector_unreadable() {
     let recovery = recover_with_unreadable_tail(|_, _, mut log| {
         log.append(build_record(1)).and_then(|()| log.flush()).unwrap();

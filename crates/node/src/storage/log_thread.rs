@@ -47,7 +47,7 @@ pub fn run_log_thread(
     ledger_queue: Arc<LedgerQueue>,
 ) -> io::Result<()> {
     // `None` from the request of a rotation until the core performs it.
-    let mut rotation_bytes = Some(ROTATION_BYTES);
+    let mut rotation_bytes = Some(if log.has_outdated_format() { 0 } else { ROTATION_BYTES });
     while let Some(commands) = queue.commands.take_all(None) {
         let command_bytes = commands.iter().map(LogCommand::count_bytes).sum();
         let mut last_ticket = None;

@@ -1,0 +1,160 @@
+//! A power loss during an fsync loses no log, and a bad sector after that fsync loses no record.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::*;
+
+/// What a power loss leaves of a sector that was being written.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum SectorState {
+    Written,
+    NotWritten,
+    Torn,
+    Unreadable,
+}
+
+/// A file with the synced records 0 and 1, before and after the sync of one more record.
+struct LastSync {
+    before: Bytes,
+    after: Bytes,
+    record: Bytes,
+}
+
+impl LastSync {
+    fn new(record: Vec<u8>, is_reopened: bool) -> Self {
+        let (disk, mut log) = create_log(2);
+        if is_reopened {
+            log = open_log(&disk).0;
+        }
+        let (before, record) = (disk.read_file(&get_path(1)).unwrap(), Bytes::from(record));
+        // The flush makes the writer compute the parity from parts that end within a sector.
+        log.append([record.clone()]).and_then(|()| log.flush()).and_then(|()| log.sync()).unwrap();
+        Self { before, after: disk.read_file(&get_path(1)).unwrap(), record }
+    }
+
+    fn list_written_sectors(&self) -> Vec<Range<usize>> {
+        let slots = PARITY_AREA.step_by(2 * SECTOR_BYTES).map(|it| it..it + 2 * SECTOR_BYTES);
+        let slots = slots.filter(|slot| self.before[slot.clone()] != self.after[slot.clone()]);
+        let ranges = [slots.exactly_one().unwrap(), self.before.len()..self.after.len()];
+        let offsets = ranges.into_iter().flat_map(|range| range.step_by(SECTOR_BYTES));
+        offsets.map(|offset| offset..offset + SECTOR_BYTES).collect()
+    }
+
+    /// Returns a disk without a sync mark. `states` applies to [`Self::list_written_sectors`].
+    fn build_disk(&self, states: &[SectorState]) -> MemoryFileSystem {
+        let (disk, mut bytes) = (MemoryFileSystem::default(), self.after.to_vec());
+        let sectors = Vec::from_iter(self.list_written_sectors().into_iter().zip_eq(states));
+        for (sector, state) in sectors.iter().cloned() {
+            match state {
+                SectorState::NotWritten => bytes[sector.clone()]
+                    .copy_from_slice(self.before.get(sector).unwrap_or(&[0; SECTOR_BYTES])),
+                SectorState::Torn => bytes[sector][64..].fill(0xa5),
+                SectorState::Written | SectorState::Unreadable => {}
+            }
+        }
+        disk.write_file(&get_path(1), &bytes);
+        for (sector, _) in sectors.iter().filter(|(_, it)| **it == SectorState::Unreadable) {
+            disk.set_unreadable_sector(&get_path(1), sector.start).unwrap();
+        }
+        disk
+    }
+
+    /// Returns whether recovery keeps the last record, or `None` if the log is lost. It asserts that
+    /// the earlier records are kept, and that a later recovery finds the same records.
+    fn recover_last_record(&self, states: &[SectorState]) -> Option<bool> {
+        let disk = self.build_disk(states);
+        let (mut log, Recovery::Records(mut records)) = open_log(&disk) else { return None };
+        assert_eq!(Recovery::Records(records[..2].to_vec()), build_recovery(0..2));
+        let is_kept = records.len() > 2;
+        assert!(!is_kept || records[2..] == [self.record.clone()], "{states:?}");
+        for number in 0..2 {
+            log.append(build_record(number)).and_then(|()| log.sync()).unwrap();
+            records.push(build_record(number).concat().into());
+        }
+        assert!(open_log(&disk).1 == Recovery::Records(records), "{states:?}");
+        Some(is_kept)
+    }
+}
+
+#[test]
+fn every_state_of_the_sectors_of_one_sync_is_recovered_or_reported() {
+    use SectorState::{NotWritten, Torn, Unreadable, Written};
+    for (record_bytes, is_reopened) in itertools::iproduct!([10, 5000, 9000], [false, true]) {
+        let record = (0..record_bytes).map(|index| (index % 251) as u8).collect();
+        let sync = LastSync::new(record, is_reopened);
+        let choices = [Written, NotWritten, Torn, Unreadable];
+        for states in sync.list_written_sectors().iter().map(|_| choices).multi_cartesian_product()
+        {
+            let (slot_states, group_states) = states.split_at(2);
+            let result = sync.recover_last_record(&states);
+            // Such a group may have been synced, and its parity cannot restore it.
+            let is_ambiguous = slot_states.iter().all(|&it| it == Written)
+                && group_states.iter().filter(|&&it| it == Unreadable).count() > 1;
+            assert_eq!(result.is_none(), is_ambiguous, "{states:?}");
+            if states.iter().filter(|&&it| it != Written).count() <= 1 {
+                assert_eq!(result, Some(true), "{states:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn unreadable_sector_before_the_last_group_loses_the_log() {
+    let sync = LastSync::new(vec![7; 10], false);
+    let offsets = (0..sync.before.len()).step_by(SECTOR_BYTES);
+    for offset in offsets.filter(|offset| !PARITY_AREA.contains(offset)) {
+        // Only the slot states that the sector was synced.
+        let disk = MemoryFileSystem::default();
+        disk.write_file(&get_path(1), &sync.after[..sync.before.len()]);
+        disk.set_unreadable_sector(&get_path(1), offset).unwrap();
+        assert!(is_lost(&disk), "offset {offset}");
+    }
+}
+
+#[test]
+fn record_that_only_a_recovery_has_synced_is_not_dropped_silently() {
+    let (disk, mut log) = create_log(1);
+    let offset = log.get_file_bytes() as usize;
+    log.append(build_record(1)).and_then(|()| log.flush()).unwrap();
+    assert_eq!(open_log(&disk).1, build_recovery(0..2));
+    disk.write_file(&Path::new(DIRECTORY).join("sync-mark"), &[]);
+    disk.set_unreadable_sector(&get_path(1), offset).unwrap();
+    assert!(is_lost(&disk));
+}
+
+#[test]
+fn restored_sector_survives_a_crash_at_every_operation_of_the_recovery() {
+    let sync = LastSync::new(build_record(2).concat(), false);
+    for (operation_count, seed) in itertools::iproduct!(0..10, 0..8) {
+        let disk =
+            sync.build_disk(&[SectorState::Written, SectorState::Written, SectorState::Torn]);
+        disk.set_operation_limit(Some(operation_count));
+        let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
+        assert!(result.is_ok() || operation_count < 9);
+        disk.lose_power(seed);
+        assert_eq!(open_log(&disk).1, build_recovery(0..3));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        cases: 32,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn any_sector_of_a_long_group_is_restored(
+        record_bytes in 0..5_000_000_usize,
+        sector: prop::sample::Index,
+        is_readable: bool,
+    ) {
+        let sync = LastSync::new((0..record_bytes).map(|it| (it % 251) as u8).collect(), false);
+        let mut states = vec![SectorState::Written; sync.list_written_sectors().len()];
+        *sector.get_mut(&mut states) =
+            if is_readable { SectorState::Torn } else { SectorState::Unreadable };
+        prop_assert_eq!(sync.recover_last_record(&states), Some(true));
+    }
+}
