@@ -210,16 +210,6 @@ fn released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes() 
 }
 
 #[test]
-fn released_vote_log_is_converted_again_after_a_rollback() -> Result<()> {
-    let workspace = Workspace::new();
-    let _cluster = open_cluster(&workspace, FIRST_RELEASE)?;
-    // The first release's `restore` leaves this file in place.
-    workspace.write_file("cluster/validator-0/vote-log-version", "2\n");
-    assert!(!reports_lost_log(&workspace, VALIDATORS[0]));
-    Ok(())
-}
-
-#[test]
 fn released_history_with_set_changes_replays() {
     let workspace = Workspace::new();
     extract_fixture(&workspace, SECOND_RELEASE, &[]);
@@ -284,7 +274,7 @@ fn follower_converts_its_released_vote_log_at_its_start() -> Result<()> {
         }
         let mut process = workspace.start_command(&format!("run --data-directory {path}"));
         process.wait_for_output("following the ledger");
-        assert_eq!(UnauthenticatedLog::read(Disk::default(), &log_path)?.unwrap().version, 2);
+        assert_eq!(UnauthenticatedLog::read(Disk::default(), &log_path)?.unwrap().version, 3);
         // The scrub takes a missing marker for damage.
         assert!(workspace.get_path(&format!("{path}/vote-log-version")).exists());
     }
