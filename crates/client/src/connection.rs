@@ -187,18 +187,20 @@ impl Connection {
         let mut slot = self.channel.lock().await;
         let now = Timestamp::read_system_clock();
         let consortium = &self.identity.consortium;
-        let sender = match slot.take().filter(|channel| self.is_usable(channel)) {
-            Some(channel) if channel.token_period.contains(&now) => {
+        let previous = match slot.take() {
+            Some(channel) if self.is_usable(&channel) && channel.token_period.contains(&now) => {
                 return Ok(slot.insert(channel).clone());
             }
-            channel => channel.map(|channel| channel.sender),
+            channel => channel,
         };
         let committee = consortium.get_committee();
         let (address, server_key) = self.get_server(&committee)?;
-        let sender = match sender {
-            Some(sender) => sender,
-            None => self.open_connection(address, Some(server_key)).await?.0,
-        };
+        // The socket outlives a set change that leaves the server's key at this index.
+        let sender =
+            match previous.filter(|it| it.server_key == server_key && !it.sender.is_closed()) {
+                Some(channel) => channel.sender,
+                None => self.open_connection(address, Some(server_key)).await?.0,
+            };
         Ok(slot.insert(self.build_channel(sender, server_key, &committee, now).await?).clone())
     }
 

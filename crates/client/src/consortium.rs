@@ -123,6 +123,19 @@ impl Consortium {
                     && self.find_member(&key.client).is_some_and(has_member)))
     }
 
+    /// Verifies and adopts those of the consecutive encoded `changes` that are new.
+    pub(crate) fn apply_changes(&self, changes: &[impl AsRef<[u8]>]) -> Result<(), DecodeError> {
+        for change in changes {
+            let (change, committee) =
+                (decode::<CommitCertificate>(change.as_ref())?, self.get_committee());
+            if change.head.header.height >= committee.get_first_height() {
+                let next_set = committee.apply_change(&change);
+                self.adopt_committee(next_set.map_err(|error| DecodeError(error.to_string()))?);
+            }
+        }
+        Ok(())
+    }
+
     /// Makes `committee` the newest set, unless a later one is known.
     pub(crate) fn adopt_committee(&self, committee: Arc<Committee>) {
         let mut current = self.committee.write();

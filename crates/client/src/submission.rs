@@ -49,7 +49,7 @@ pub(crate) struct SubmissionTask {
     submitter: Submitter<Job>,
     clock_origin: Instant,
     /// The validator set that the indexes of `submitter` refer to.
-    set_number: u64,
+    committee: Arc<Committee>,
     home_member: String,
     /// It keeps the connection open while it is unused.
     home: ValidatorClient,
@@ -75,6 +75,8 @@ struct SubmitStream {
     /// The submitter bounds this queue.
     requests: mpsc::UnboundedSender<v1::SubmitRequest>,
     replies: BoxStream<'static, Result<SubmitReply, Error>>,
+    /// Whether it replied while its index was current. Otherwise it may reach another validator.
+    has_replied: bool,
 }
 
 enum Event {
@@ -135,7 +137,7 @@ impl SubmissionTask {
         Self {
             submitter: Submitter::new(build_config(&home, &committee)),
             clock_origin: Instant::now(),
-            set_number: committee.get_number(),
+            committee,
             home_member,
             home,
             expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
@@ -217,6 +219,8 @@ impl SubmissionTask {
         }
         for (&validator, stream) in &mut self.streams {
             if let Poll::Ready(Some(reply)) = stream.replies.poll_next_unpin(context) {
+                let set_number = self.reader.pool.identity.consortium.get_set_number();
+                stream.has_replied |= set_number == self.committee.get_number();
                 return Poll::Ready(Event::Reply(validator, reply));
             }
         }
@@ -367,14 +371,25 @@ impl SubmissionTask {
 
     fn follow_set_change(&mut self) {
         let consortium = &self.reader.pool.identity.consortium;
-        if consortium.get_set_number() != self.set_number {
-            let committee = consortium.get_committee();
-            (self.set_number, self.home) =
-                (committee.get_number(), self.reader.pool.select_member(&self.home_member));
-            self.submitter.handle_set_change(build_config(&self.home, &committee));
-            self.status_queries.clear();
-            self.expiry_claims.clear();
+        if consortium.get_set_number() == self.committee.get_number() {
+            return;
         }
+        let previous = std::mem::replace(&mut self.committee, consortium.get_committee());
+        self.home = self.reader.pool.select_member(&self.home_member);
+        let mut new_indexes = BTreeMap::new();
+        for (index, stream) in std::mem::take(&mut self.streams) {
+            let member =
+                previous.get_validators().get(index.as_usize()).filter(|_| stream.has_replied);
+            if let Some(new_index) =
+                member.and_then(|it| self.committee.find_validator(&it.validator.public_key))
+            {
+                new_indexes.insert(index, new_index);
+                self.streams.insert(new_index, stream);
+            }
+        }
+        self.submitter.handle_set_change(build_config(&self.home, &self.committee), &new_indexes);
+        self.status_queries.clear();
+        self.expiry_claims.clear();
     }
 
     /// `tag` must be from an action of the last poll.
@@ -416,7 +431,8 @@ impl SubmissionTask {
                     pool.forget_connection(validator);
                 }
                 let replies = pool.select_validator(validator).open_submit_stream(messages);
-                self.streams.insert(validator, SubmitStream { requests, replies });
+                self.streams
+                    .insert(validator, SubmitStream { requests, replies, has_replied: false });
             }
             Action::Send(validator, message) => {
                 // If the stream has failed, its replies report that.

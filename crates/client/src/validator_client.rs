@@ -127,6 +127,8 @@ impl ValidatorClient {
                 None => client.start_follow_call(start, &filter).await?,
             };
             let message = client.receive_message(&mut call.responses).await?;
+            let adoption = client.0.identity.consortium.apply_changes(&message.set_changes);
+            adoption.map_err(|cause| Error::new_invalid_response(client.get_validator(), cause))?;
             let (position, max_count) = start.map_or((Position(0), 0), |start| (start, u32::MAX));
             let range = call.verifier.verify_range(message, position, max_count, &filter).await?;
             let start = range.proof.as_ref().map(|proof| proof.end).or(start);

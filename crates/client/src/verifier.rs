@@ -76,6 +76,8 @@ impl ResponseVerifier {
         &mut self,
         mut response: v1::SubmitResponse,
     ) -> Result<SubmitReply, Error> {
+        let consortium = &self.client.0.identity.consortium;
+        consortium.apply_changes(&response.set_changes).map_err(|cause| self.build_error(cause))?;
         if let Some(Outcome::Committed(message) | Outcome::Conflict(message)) =
             &mut response.outcome
         {

@@ -12,7 +12,7 @@
 //! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
 //! | A validator is left although it delivers | The bytes in flight are limited: see `upload_window`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
-//! | The validator set changes | All requests are resent, first to the home validator. |
+//! | The validator set changes | Only the requests at a retired key are resent. |
 //! | The home validator is no longer avoided | If it is ready, new requests go there. |
 
 mod backoff;
@@ -24,7 +24,7 @@ mod stream;
 mod survey;
 mod upload_window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
@@ -263,15 +263,29 @@ impl<T: PendingRequest> Submitter<T> {
         self.queue.remove_request(get_sequence(tag))
     }
 
-    /// Indexes differ between sets and every validator restarts its API at a change, so nothing
-    /// that is known about a validator carries over. The driver cancels its status queries.
-    pub fn handle_set_change(&mut self, config: SubmitterConfig) {
-        let Self { mut queue, streams, expiry_query_count, mut actions, .. } =
-            std::mem::replace(self, Self::new(config));
-        let holders: BTreeSet<_> = queue.iter_held().map(|(_, it)| it.validator).collect();
-        holders.into_iter().for_each(|validator| queue.requeue_validator(validator));
-        actions.extend(streams.into_keys().map(Action::CloseStream));
-        (self.queue, self.expiry_query_count, self.actions) = (queue, expiry_query_count, actions);
+    /// Keeps the streams in `new_indexes`, which maps their validators to the new set, and resends the
+    /// requests of the others. The driver has closed those, and cancels its status queries.
+    pub fn handle_set_change(
+        &mut self,
+        config: SubmitterConfig,
+        new_indexes: &BTreeMap<ValidatorIndex, ValidatorIndex>,
+    ) {
+        let find_index = |validator| new_indexes.get(&validator).copied();
+        let previous = std::mem::replace(self, Self::new(config));
+        (self.queue, self.expiry_query_count) = (previous.queue, previous.expiry_query_count);
+        self.queue.map_validators(find_index);
+        self.current = previous.current.and_then(find_index);
+        let streams = previous.streams.into_iter();
+        self.streams =
+            streams.filter_map(|(index, stream)| Some((find_index(index)?, stream))).collect();
+        let map_action = |action| match action {
+            Action::OpenStream(index) => find_index(index).map(Action::OpenStream),
+            Action::Send(index, message) => Some(Action::Send(find_index(index)?, message)),
+            Action::CloseStream(index) => find_index(index).map(Action::CloseStream),
+            Action::QueryStatus(_) => None,
+            Action::QueryOutcome { .. } => Some(action),
+        };
+        self.actions = previous.actions.into_iter().filter_map(map_action).collect();
     }
 
     /// Applies every rule, and returns what the driver must do, in order.

@@ -204,6 +204,25 @@ impl<T: PendingRequest> PendingQueue<T> {
         }
     }
 
+    /// Replaces each validator by its index in a new set, or else requeues its requests.
+    pub fn map_validators(
+        &mut self,
+        find_index: impl Fn(ValidatorIndex) -> Option<ValidatorIndex>,
+    ) {
+        let holders: BTreeSet<_> = self.iter_held().map(|(_, it)| it.validator).collect();
+        for validator in holders.into_iter().filter(|&it| find_index(it).is_none()) {
+            self.requeue_validator(validator);
+        }
+        for (sequence, holder) in self.iter_held().collect::<Vec<_>>() {
+            let validator = find_index(holder.validator).expect("the others hold no request");
+            let pending = self.requests.get_mut(&sequence).expect("the request is pending");
+            pending.holder = Some(Holder { validator, ..holder });
+            if let State::Sent { is_lookup, .. } = pending.state {
+                self.set_state(sequence, State::Sent { validator, is_lookup });
+            }
+        }
+    }
+
     pub fn mark_rejected(&mut self, sequence: u64) {
         self.release_request(sequence, State::Rejected);
     }

@@ -4,3 +4,4 @@ mod admission;
 mod credit;
 mod failover;
 mod model;
+mod set_change;

@@ -167,6 +167,7 @@ impl Target for ResponseTarget {
         let (head, range_proof) = (certificate.head.clone(), encode_digests(&stored.proof));
         let served = ServedRange::hash_entries(POSITION, &stored.entries, stored.proof.clone());
         let range = v1::EntryRange {
+            set_changes: Vec::new(),
             head: head.clone(),
             entries: entries.collect(),
             range_proof,
@@ -186,7 +187,11 @@ impl Target for ResponseTarget {
             ..Default::default()
         };
         let encode_outcome = |outcome| {
-            encode_grpc_frame(&v1::SubmitResponse { tag: 0, outcome: Some(outcome), credit: None })
+            encode_grpc_frame(&v1::SubmitResponse {
+                tag: 0,
+                outcome: Some(outcome),
+                ..Default::default()
+            })
         };
         let encode_lookup = |result, content| {
             let receipt_signature = sign_receipt(content);

@@ -68,7 +68,7 @@ impl ResponseEncoder {
                 message: rejection.to_string(),
             }),
         };
-        v1::SubmitResponse { tag, outcome: Some(outcome), credit: None }
+        v1::SubmitResponse { tag, outcome: Some(outcome), ..Default::default() }
     }
 
     pub fn encode_lookup(&mut self, response: &ReadResponse) -> v1::LookupResponse {
@@ -102,6 +102,7 @@ impl ResponseEncoder {
             head: self.encode_head(response.get_head()),
             entries,
             range_proof: encode_digests(response.get_range_proof()),
+            set_changes: Vec::new(),
             receipt_signature: encode_signature(response),
         }
     }

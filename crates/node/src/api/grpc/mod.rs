@@ -4,6 +4,7 @@ mod encoder;
 mod governance;
 mod outdated_subscribers;
 mod retry;
+mod set_changes;
 mod standard_services;
 mod submit_stream;
 
@@ -22,6 +23,7 @@ use self::encoder::{ResponseEncoder, encode_status};
 pub(super) use self::encoder::{encode_refusal, encode_rejection};
 pub(super) use self::governance::GovernanceService;
 pub(super) use self::retry::build_retry_status;
+use self::set_changes::attach_set_changes;
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use self::submit_stream::serve_submit_stream;
 use super::Handlers;
@@ -67,7 +69,8 @@ impl Ledger for GrpcService {
         }
         let is_first_sdk = !negotiates_credit(call.metadata().as_ref())
             && !call.metadata().contains_key(USER_AGENT_HEADER);
-        Ok(Response::new(serve_submit_stream(session, encoder, call.into_inner(), is_first_sdk)))
+        let responses = serve_submit_stream(session, encoder, call.into_inner(), is_first_sdk);
+        Ok(Response::new(attach_set_changes(&self.0, responses, |it| &mut it.set_changes)))
     }
 
     async fn get_outcome(
@@ -169,7 +172,8 @@ impl Ledger for GrpcService {
             ranges = outdated_subscribers::end_before_missed_record(handlers, read, filter, ranges)
                 .boxed();
         }
-        Ok(Response::new(ranges.map_ok(move |range| encoder.encode_range(&range)).boxed()))
+        let ranges = ranges.map_ok(move |range| encoder.encode_range(&range));
+        Ok(Response::new(attach_set_changes(&self.0, ranges, |it| &mut it.set_changes)))
     }
 
     async fn submit_evidence(
