@@ -32,14 +32,6 @@ pub use file_system::{
     emulate_power_loss, emulate_unreadable_block,
 };
 pub use storage_key::{MAC_BYTES, StorageKey};
-pub use store::{
-    AppendedCommit, CertificateGap, CheckHandler, CheckReport, Corruption, DISCARDED_DIRECTORY,
-    Damage, EntryRange, INDEX_DIRECTORY, ImportError, Ledger, LedgerChecker, LedgerOptions,
-    LedgerReader, LedgerScanner, LedgerSyncer, MissingSetChange, PendingCommit, PlannedReopening,
-    RangeHeader, SEGMENT_DIRECTORY, ScanError, VerifiedHeader, VerifiedRange, has_first_format,
-    load_committee, read_durable_length, replace_erasure_key, store_committee, try_load_committee,
-};
-#[cfg(feature = "fault-injection")]
-pub use store::{EditKind, HistoryEdit, edit_history};
+pub use store::*;
 pub use trade_index::TradeIndex;
 pub use vote_log::{LogCheck, LogChecker, LogPruner, Recovery, UnauthenticatedLog, VoteLog};
