@@ -144,7 +144,8 @@ impl RequestId {
     }
 
     /// Returns the *exclusion* of two or more `request_ids`, which has the form of a link. As an
-    /// `after`, it requires that no entry with one of those ids has the same `after` (R1).
+    /// `after`, it requires that no entry with one of those ids has the same `after`. Only
+    /// a block that release 0.3.0 has voted for can satisfy it (R2).
     pub fn new_exclusion(request_ids: &[Self]) -> Self {
         Self::encode_link(&crate::Digest::hash_value("kiravale/exclusion/v1", &request_ids))
     }

@@ -135,37 +135,59 @@ fn sign_exclusive(client_index: usize, number: u128, excluded_numbers: [u128; 2]
     CONSORTIUM.sign_request(client_index, &content).add_hints(&request_ids)
 }
 
-#[test]
-fn an_exclusion_admits_one_of_its_ids_with_any_hints() {
-    let [first, second] = [1, 2].map(|number| sign_exclusive(0, number, [1, 2]));
-    let wrong_hints = second.add_hints(&[second.get_key().request_id; 2]);
-    let one_hint = second.add_hint(first.get_key().request_id);
-    let requests = [first, second.strip_hint(), wrong_hints, one_hint, second];
-    let mut test = TestLedger::new(0);
-    let draft = build_draft(&test.ledger.get_chain_state(), &requests);
-    let parent = test.ledger.build(&draft).unwrap().unwrap();
-    assert_eq!(parent.header.entry_count, 1);
-    assert!(commit_draft(&mut test, &build_draft(&parent, &requests)).is_empty());
-    test.commit_blocks(100);
-    assert!(commit_requests(&mut test.reopen_ledger(), &requests).is_empty());
+/// Commits the block of `requests` for which an earlier release has voted, and which has `entries`.
+fn commit_voted_block(test: &mut TestLedger, requests: &[Request], entries: &[Request]) {
+    let draft = build_draft(&test.ledger.get_chain_state(), requests);
+    let current = test.ledger.build(&draft).unwrap().unwrap().header;
+    let mut tree = Frontier::default();
+    for block in &test.blocks {
+        let header = block.get_header();
+        tree.append_leaves(Entry::hash_leaves(header.height, header.timestamp, &block.entries));
+    }
+    tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, entries));
+    let entry_count = test.ledger.get_chain_state().header.entry_count + entries.len() as u64;
+    let voted = Header { entry_count, tree_root: tree.compute_root(), ..current };
+    commit_draft(test, &BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft });
+    assert_eq!(test.ledger.get_chain_state().header, voted);
 }
 
 #[test]
-fn an_exclusion_ignores_entries_with_another_after_or_member() {
+fn neither_admission_nor_a_new_block_accepts_an_exclusion() {
+    let request = sign_exclusive(0, 1, [1, 2]);
+    assert!(request.check_hint().is_err());
+    assert!(commit_requests(&mut TestLedger::new(0), &[request]).is_empty());
+}
+
+#[test]
+fn a_voted_exclusion_admits_one_of_its_ids_with_any_hints() {
+    let [first, second] = [1, 2].map(|number| sign_exclusive(0, number, [1, 2]));
+    let wrong_hints = second.add_hints(&[second.get_key().request_id; 2]);
+    let one_hint = second.add_hint(first.get_key().request_id);
+    let mut requests = [first, second.strip_hint(), wrong_hints, one_hint, second];
+    let mut test = TestLedger::new(0);
+    commit_voted_block(&mut test, &requests, &requests[..1]);
+    test.commit_blocks(100);
+    requests[0] = sign_exclusive(0, 3, [3, 4]);
+    commit_voted_block(&mut test.reopen_ledger(), &requests, &requests[..1]);
+}
+
+#[test]
+fn a_voted_exclusion_ignores_entries_with_another_after_or_member() {
     for earlier in [sign_record(0, 1), sign_exclusive(0, 1, [1, 3]), sign_exclusive(1, 1, [1, 2])] {
         let requests = [earlier, sign_exclusive(0, 2, [1, 2])];
-        assert_eq!(commit_requests(&mut TestLedger::new(0), &requests), [1, 2]);
+        commit_voted_block(&mut TestLedger::new(0), &requests, &requests);
     }
 }
 
 #[test]
-fn a_block_limits_the_exclusions_of_each_member() {
+fn a_voted_block_limits_the_exclusions_of_each_member() {
     let numbers = 0..=MAX_BLOCK_EXCLUSION_COUNT as u128;
     let mut requests = Vec::from_iter(numbers.map(|it| sign_exclusive(0, it, [it; 2])));
     requests.push(sign_exclusive(1, 1000, [1000; 2]));
-    let mut test = TestLedger::new(0);
-    assert_eq!(commit_requests(&mut test, &requests)[MAX_BLOCK_EXCLUSION_COUNT..], [1000]);
-    assert_eq!(commit_requests(&mut test, &requests), [MAX_BLOCK_EXCLUSION_COUNT as u128]);
+    let (mut test, mut entries) = (TestLedger::new(0), requests.clone());
+    let excess_request = entries.remove(MAX_BLOCK_EXCLUSION_COUNT);
+    commit_voted_block(&mut test, &requests, &entries);
+    commit_voted_block(&mut test, &requests, &[excess_request]);
 }
 
 #[test]

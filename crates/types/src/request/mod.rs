@@ -19,7 +19,7 @@
 //!
 //! In a submission or a batch, a *hint* may precede it: the byte 2, and the id of the request that
 //! the [link](RequestId::new_link) in `after` hashes. It is not signed, and no entry has one. An
-//! [exclusion](RequestId::new_exclusion) has a hint for each of its ids.
+//! [exclusion](RequestId::new_exclusion) in a vote log of 0.3.0 has a hint for each of its ids.
 
 mod envelope;
 mod json;
@@ -128,7 +128,7 @@ pub enum RequestError {
     #[error(transparent)]
     TradeId(#[from] TradeIdError),
     #[error(
-        "`after` is a link, which needs a hint that only a gRPC submission carries; over HTTP, use the predecessor's request_id"
+        "`after` is a link, which needs exactly one hint, which only a gRPC submission carries; over HTTP, use the predecessor's request_id"
     )]
     MissingHint,
     #[error("request is for ledger {0}")]
@@ -353,9 +353,10 @@ impl Request {
         (!after.is_label()).then_some(after)
     }
 
-    /// Fails if `after` is a link without a hint, which no ledger satisfies.
+    /// Fails if `after` is a link without exactly one hint, which no new block satisfies.
     pub fn check_hint(&self) -> Result<(), RequestError> {
-        let is_missing = self.hint_length == 0 && self.get_after().is_some_and(|it| it.is_link());
+        let is_missing = usize::from(self.hint_length) != HINT_BYTES
+            && self.get_after().is_some_and(|it| it.is_link());
         if is_missing { Err(RequestError::MissingHint) } else { Ok(()) }
     }
 
