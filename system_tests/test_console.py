@@ -311,6 +311,22 @@ def test_mode_switch_is_shown_with_its_cause(devnet: Devnet, page: Page) -> None
     expect(page.locator("#mode-reason")).to_contain_text("all ledgers matched")
 
 
+def test_a_lost_quorum_is_explained_by_its_missing_voters(devnet: Devnet, page: Page) -> None:
+    expect(page.locator("#mode")).to_have_text("Optimistic")
+    with devnet.pause_validators(2, 3):
+        expect(page.locator("#mode")).to_have_text("No quorum")
+        expect(page.locator("#mode-reason")).to_have_text(
+            "Nothing commits until 3 validators vote. Not voting: member-2, member-3."
+        )
+    expect(page.locator("#mode-reason")).to_contain_text("all ledgers matched")
+
+
+def test_a_rate_below_one_entry_per_second_is_not_shown_as_0(devnet: Devnet, page: Page) -> None:
+    expect(page.locator("#throughput")).to_have_text("0")
+    devnet.submit_record("LC-rate", "x")
+    expect(page.locator("#throughput")).to_have_text(re.compile(r"^0\.[1-4]\d?$"))
+
+
 def test_flag_is_shown_and_its_evidence_is_downloaded(devnet: Devnet, page: Page) -> None:
     evidence = devnet.sign_evidence(3)
     (devnet.working_directory / "evidence.json").write_text(json.dumps(evidence))

@@ -1,6 +1,6 @@
 // Throughput and latency, derived from the counters in successive overviews.
 
-import { formatNumber, getElement, setText } from "./page.js";
+import { formatMeasurement, getElement, setText } from "./page.js";
 
 const HISTORY_MS = 120_000;
 /** Rates and quantiles cover this much time. */
@@ -26,7 +26,7 @@ export function updateCharts(overview) {
   samples.push(sample);
   const figures = { throughput: sample.throughput, "latency-p50": sample.p50, "latency-p99": sample.p99 };
   for (const [id, value] of Object.entries(figures)) {
-    setText(id, value === undefined ? "–" : formatNumber(value));
+    setText(id, value === undefined ? "–" : formatMeasurement(value));
   }
   drawChart("throughput-chart", { throughput: "" });
   drawChart("latency-chart", { p99: "secondary", p50: "" });

@@ -52,7 +52,10 @@ function renderMode({ status, validators, blockers, quorum }) {
   setText("mode-detail", `Epoch ${status.epoch} · ${round}`);
   const abort = status.last_abort && describeAbort(status.last_abort, getName);
   let reasons;
-  if (isOptimistic) {
+  if (!hasQuorum) {
+    const names = validators.filter((row) => !row.is_alive || ![null, "voting"].includes(row.phase)).map((row) => row.member);
+    reasons = [`Nothing commits until ${quorum} validators vote. Not voting: ${names.join(", ")}.`];
+  } else if (isOptimistic) {
     reasons = ["Entered because all ledgers matched.", abort && `Last abort: ${abort}.`];
   } else {
     const hiddenCount = blockers.length - MAX_BLOCKER_COUNT;

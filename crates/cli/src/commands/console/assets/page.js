@@ -10,6 +10,9 @@ export const getElement = (id) => document.getElementById(id);
 
 export const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
 
+/** Keeps two significant digits of a rate or a duration below 10, so that only zero is shown as 0. */
+export const formatMeasurement = (value) => (value < 10 ? value.toLocaleString("en-US", { maximumSignificantDigits: 2 }) : formatNumber(value));
+
 /** Makes control, invisible and bidirectional characters visible, so that no text imitates another. */
 export function escapeText(text) {
   return text.replace(/[^\P{C}\n\t]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
