@@ -351,6 +351,22 @@ def test_a_file_that_would_lose_data_is_refused(
     assert trade.count_entries() == 0
 
 
+def test_a_conflict_warns_against_a_new_id(trade: Trade) -> None:
+    command = ["submit", "--kind=payment_release", f"--trade-id={trade.id}"]
+    command.append(f"--request-id={uuid4()}")
+    position = trade.devnet.run_json_command(*command, '--payload={"a": 1}')["entry"]["position"]
+    error = trade.devnet.run_failing_command(*command, '--payload={"a":1}')
+    assert re.search(f"get --position {position}`.* another id would record it twice", error)
+
+
+def test_every_exported_row_has_the_same_fields_and_types(trade: Trade) -> None:
+    trade.submit_file(trade.write_json_file({"payload": "a"}, {"payload_base64": "gAA="}))
+    rows = list(map(json.loads, trade.devnet.run_command("kiravale", "export").splitlines()))
+    assert len({tuple((name, type(value)) for name, value in row.items()) for row in rows}) == 1
+    payloads = [(it["payload"], it["payload_base64"]) for it in rows if it["trade_id"] == trade.id]
+    assert payloads == [("a", ""), ("", "gAA=")]
+
+
 def test_the_refusal_of_a_workbook_says_how_to_save_it(devnet: Devnet) -> None:
     with zipfile.ZipFile(devnet.working_directory / "a.xlsx", "w", zipfile.ZIP_DEFLATED) as file:
         file.writestr("xl/workbook.xml", "<workbook/>")

@@ -17,6 +17,8 @@ const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠
 /// A spreadsheet that expects another separator starts a cell after these, even within quotes.
 const CELL_BOUNDARIES: [char; 4] = [';', '\t', '\r', '\n'];
 
+/// No field is omitted or null. Dataframe readers infer the columns and their types from the first
+/// rows, and drop or refuse the later values of a column that had none there.
 #[derive(serde::Serialize)]
 struct Row<'a> {
     position: Position,
@@ -26,11 +28,9 @@ struct Row<'a> {
     trade_id: &'a str,
     request_id: RequestId,
     client: PublicKey,
-    member: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payload: Option<&'a str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payload_base64: Option<String>,
+    member: String,
+    payload: &'a str,
+    payload_base64: String,
 }
 
 pub fn append_json_line(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
@@ -45,11 +45,11 @@ pub fn append_csv_row(entry: &Entry, consortium: &Consortium, output: &mut Vec<u
     let _ = write!(output, "{position},{height},{timestamp},{},", format_kind(row.kind));
     append_text_cell(row.trade_id, output);
     let _ = write!(output, ",{request_id},{client},");
-    append_text_cell(row.payload.unwrap_or_default(), output);
+    append_text_cell(row.payload, output);
     output.push(b',');
-    append_text_cell(&row.payload_base64.unwrap_or_default(), output);
+    append_text_cell(&row.payload_base64, output);
     output.push(b',');
-    append_text_cell(&row.member.unwrap_or_default(), output);
+    append_text_cell(&row.member, output);
     output.extend_from_slice(b"\r\n");
 }
 
@@ -69,11 +69,12 @@ impl<'a> Row<'a> {
             trade_id: request.get_trade_id(),
             request_id: key.request_id,
             client: key.client,
-            member: consortium.find_member(&key.client),
-            payload,
-            payload_base64: payload
-                .is_none()
-                .then(|| BASE64_STANDARD.encode(request.get_payload())),
+            member: consortium.find_member(&key.client).unwrap_or_default(),
+            payload: payload.unwrap_or_default(),
+            payload_base64: match payload {
+                Some(_) => String::new(),
+                None => BASE64_STANDARD.encode(request.get_payload()),
+            },
         }
     }
 }

@@ -90,7 +90,9 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     let certificate = match result {
         Ok(certificate) => certificate,
         Err(Error::Conflict(original)) => bail!(
-            "request id {request_id} is already recorded at position {} with other content",
+            "request id {request_id} is already recorded at position {0} with other content; \
+             compare it with `kiravale get --position {0}`. If that is the same event, serialized \
+             or encrypted again, it needs no retry: another id would record it twice",
             original.entry.position
         ),
         Err(error) => return Err(error).context(format!("request {request_id} failed")),
