@@ -17,6 +17,7 @@
 //! | Nullify vote | No finalize vote in that view or a later one | B3 |
 //! | Commit | The commit certificate | O3, B4 |
 //! | Next epoch | The abort certificate, or the commit of a seal or handover | A3, B8 |
+//! | Next validator set | The commit of the seal that opens it | G4 |
 //!
 //! Certificates are [`Verified`] values, which only this crate constructs. The crate has no clock,
 //! timeout, leader schedule or network. With at most f faulty validators, no sequence of calls makes
@@ -33,6 +34,8 @@
 //!   before it enables voting. It uses [`Verified::restore`] only for what this validator stored.
 //! - **State loss.** It enables voting only after the start-up check (D3), and after a state loss only
 //!   once it has set the mark of the Rejoin or of the reconstruction (D4, D6).
+//! - **Set changes.** It enters a set only once the seal is synced, so that no restart returns to the
+//!   old set. It then uses no [`Verified`] value of the old set (G4).
 //! - **Configuration.** One `Voter` exists per key. The committee and the [`TermLength`] are those of
 //!   all other validators.
 

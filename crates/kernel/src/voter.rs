@@ -27,7 +27,7 @@ pub trait VoteLog {
     fn is_synced(&self, ticket: SyncTicket) -> bool;
 }
 
-/// The votes of one validator in one validator set. Each method that votes returns whether it did.
+/// The votes of one validator in its current set. Each method that votes returns whether it did.
 #[derive(Debug, Clone)]
 pub struct Voter {
     pub(crate) committee: Arc<Committee>,
@@ -114,6 +114,29 @@ impl Voter {
         Some(Arc::new(CertifiedHead { header: state.header, votes: (**certificate).clone() }))
     }
 
+    /// G4: continues in `committee` under `key`, without the marks and unreleased votes of the old set,
+    /// and returns the state from which `committee` starts. It returns `None` and changes nothing unless
+    /// the committed block is the seal that opens `committee`.
+    pub fn enter_next_set(
+        &mut self,
+        committee: Arc<Committee>,
+        (own_index, key): (ValidatorIndex, ValidatorKey),
+    ) -> Option<Arc<ChainState>> {
+        let is_seal_committed = committee.get_opening_seal()?.head.header == self.committed.header;
+        if !is_seal_committed || !self.committed.is_set_retired {
+            return None;
+        }
+        let state = Arc::new(self.committed.enter_next_set());
+        let next = Self::new(committee, (own_index, key), self.terms, state.clone());
+        *self = Self { is_enabled: self.is_enabled, ..next };
+        Some(state)
+    }
+
+    /// Returns the validator set in which it votes.
+    pub fn get_committee(&self) -> &Arc<Committee> {
+        &self.committee
+    }
+
     /// D1: returns the next vote that has become durable, for the caller to send.
     pub fn release_synced(&mut self, log: &impl VoteLog) -> Option<VoteMessage> {
         let (_, message) = self.unsynced.pop_front_if(|(ticket, _)| log.is_synced(*ticket))?;
@@ -143,7 +166,7 @@ impl Voter {
     pub fn compute_state_digest(&self) -> Digest {
         // The pattern names every field, so that a new one cannot be omitted.
         let Self {
-            committee: _,
+            committee,
             own_index: _,
             key: _,
             terms: _,
@@ -168,7 +191,8 @@ impl Voter {
         let marks =
             (votes, unsynced.len(), finalized_slot, rejoin_slot, rejoin_block, reconstruction);
         let prepare = self.get_prepare(committed.epoch).map(|prepare| prepare.body);
-        let chain = (committed.head, is_aborted, accepted, prepare);
+        let seal = committee.get_opening_seal().map(|seal| seal.head.header);
+        let chain = (seal, committed.head, is_aborted, accepted, prepare);
         Digest::hash_value("kiravale/voter-state/v1", &(is_enabled, marks, chain))
     }
 
