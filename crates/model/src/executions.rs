@@ -8,6 +8,7 @@ use kiravale_kernel::{VoteMessage, Voter};
 use kiravale_types::{Digest, Vote};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use crate::Mutation;
 use crate::certificates::{State, Statement};
 use crate::handover::HistoryIndex;
 use crate::policy::{Call, Policy};
@@ -130,7 +131,9 @@ impl Explorer {
                 SentVote::History(history) => {
                     let previous = execution.history.replace(history);
                     // The execution that ends before a state loss still has the lost history.
-                    let is_permitted = previous.is_none() || policy.tree.bounds.loses_state;
+                    let is_permitted = previous.is_none()
+                        || policy.tree.bounds.loses_state
+                        || policy.mutation == Some(Mutation::UnsyncedSeal);
                     assert!(is_permitted, "a validator signed two abort histories");
                 }
             }

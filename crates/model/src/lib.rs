@@ -16,7 +16,9 @@
 //! certificate names are interchangeable, so only the first is tried.
 //!
 //! A second abort is searched from one fixed execution of the first ([`Bounds::follows_abort`]).
-//! Liveness, the rejoin in BFT mode (D4), reconstruction (D6) and set changes are not modeled.
+//! A set change keeps every key, so that each old signature still verifies ([`Bounds::changes_set`]).
+//! Retired keys can certify any seal, so the set that each proposed seal opens always exists.
+//! Liveness, the rejoin in BFT mode (D4) and reconstruction (D6) are not modeled.
 
 mod certificates;
 mod earlier_epochs;
@@ -24,6 +26,7 @@ mod executions;
 mod handover;
 mod policy;
 mod search;
+mod set_change;
 mod tree;
 
 pub use search::{Counterexample, Statistics, check_model};
@@ -54,6 +57,9 @@ pub struct Bounds {
     /// Lets honest validators lose their vote logs, and rejoin within the first epoch (D4).
     #[arg(long)]
     pub loses_state: bool,
+    /// Makes the seal change the validator set (G4). The third epoch is the new set's first view.
+    #[arg(long, conflicts_with = "follows_abort")]
+    pub changes_set: bool,
 }
 
 /// A planted bug outside the kernel. `tools/mutants.toml` plants those inside it.
@@ -73,6 +79,8 @@ pub enum Mutation {
     ForgottenNullifyVote,
     /// D4: a restart loses the block at which the validator rejoined.
     ForgottenRejoinBlock,
+    /// G4: a restart returns to the old set, because the seal was not synced.
+    UnsyncedSeal,
 }
 
 /// An invariant of the protocol.
@@ -85,6 +93,6 @@ pub enum Property {
     AbortOrder,
     /// An honest validator has accepted every init history.
     InitOrder,
-    /// No certificate names a block that breaks H1, B8 or S3.
+    /// No certificate names a block that breaks H1, B8, S3 or G4.
     BlockValidity,
 }

@@ -16,7 +16,7 @@ use crate::certificates::{
     Certificate, SignedCertificates, State, is_canonical, iter_optional, iter_vote_certificates,
 };
 use crate::handover::Handovers;
-use crate::tree::{BlockIndex, Node, SIGNER, Tree};
+use crate::tree::{BlockIndex, Node, ROOT, SIGNER, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Call {
@@ -38,7 +38,10 @@ pub enum Call {
     InsertFinalization(Certificate),
     /// D4: loses all state, and rejoins at the block that the certificate commits.
     Rejoin(Certificate),
-    /// Keeps the votes. It loses the ledger, all certificates, and unless `has_blocks`, all blocks.
+    /// G4: enters the set that this seal opens.
+    EnterNextSet(BlockIndex),
+    /// Keeps the votes. It loses the ledger since its set began,
+    /// all certificates, and unless `has_blocks`, all blocks.
     Restart {
         has_blocks: bool,
     },
@@ -95,10 +98,13 @@ impl<'a> Policy<'a> {
         let blocks = (1..tree.nodes.len()).filter(|&block| {
             block < tree.first_epoch_block_count || is_canonical(tree, state, block)
         });
-        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) = blocks
-            .partition(|&block| tree.nodes[block].block.header.epoch == self.tree.get_bft_epoch());
+        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) = blocks.partition(|&block| {
+            tree.nodes[block].block.header.epoch == tree.get_voting_epoch(block)
+        });
         let mut calls = vec![Call::VoteCommit, Call::AbortEpoch];
         calls.extend([false, true].map(|has_blocks| Call::Restart { has_blocks }));
+        let seals = bft_blocks.iter().filter(|&&block| tree.nodes[block].next_set.is_some());
+        calls.extend(seals.copied().map(Call::EnterNextSet));
         for block in optimistic_blocks {
             calls.extend([Call::VoteAccept(block), Call::SequenceBlock(block)]);
         }
@@ -131,6 +137,9 @@ impl<'a> Policy<'a> {
                 [false, true],
                 iter_optional(justifications)
             ) {
+                if view > 1 && tree.get_voting_epoch(head) > tree.get_bft_epoch() {
+                    continue;
+                }
                 let proposal =
                     Proposal { parent_view: View(parent_view), view: View(view), head, has_block };
                 let certificates = nullifications.clone().chain(justification).collect();
@@ -176,7 +185,7 @@ impl<'a> Policy<'a> {
                 self.request_notarize_vote(voter, proposal, certificates)?
             }
             Call::VoteFinalize(certificate) => {
-                let views = self.collect_views(voter, &[certificate]);
+                let views = self.collect_views(voter, certificate.get_block(), &[certificate]);
                 voter.to_mut().vote_finalize(log, &views, View(certificate.get_statement()?.round));
             }
             Call::VoteNullify(view) => {
@@ -185,6 +194,10 @@ impl<'a> Policy<'a> {
             Call::InsertFinalization(certificate) => {
                 CertifiedViews::new(voter, self.tree.get_bft_epoch())
                     .insert_finalization(voter.to_mut(), &self.get_signed(certificate)?);
+            }
+            Call::EnterNextSet(seal) => {
+                let key = self.tree.consortium.validator_keys[SIGNER.as_usize()].clone();
+                voter.to_mut().enter_next_set(nodes[seal].next_set.clone()?, (SIGNER, key.into()));
             }
             Call::Rejoin(certificate) => {
                 *voter = Cow::Owned(self.rejoin_voter(voter, certificate)?)
@@ -207,7 +220,7 @@ impl<'a> Policy<'a> {
         proposal: Proposal,
         certificates: &[Certificate],
     ) -> Option<()> {
-        let (tree, views) = (self.tree, self.collect_views(voter, certificates));
+        let (tree, views) = (self.tree, self.collect_views(voter, proposal.head, certificates));
         let init_head = certificates.iter().find_map(|certificate| certificate.get_init_head());
         // The policy passes the state that the proposal extends, or the one that the kernel expects.
         let named_parent =
@@ -227,8 +240,13 @@ impl<'a> Policy<'a> {
     }
 
     /// A finalization among `certificates` does not change `voter`: that is a call of its own.
-    fn collect_views(&mut self, voter: &Voter, certificates: &[Certificate]) -> CertifiedViews {
-        let mut views = CertifiedViews::new(voter, self.tree.get_bft_epoch());
+    fn collect_views(
+        &mut self,
+        voter: &Voter,
+        block: BlockIndex,
+        certificates: &[Certificate],
+    ) -> CertifiedViews {
+        let mut views = CertifiedViews::new(voter, self.tree.get_voting_epoch(block));
         for certificate in certificates.iter().filter_map(|&it| self.get_signed(it)) {
             if certificate.body.kind == VoteKind::Finalize {
                 views.insert_finalization(&mut voter.clone(), &certificate);
@@ -268,9 +286,17 @@ impl<'a> Policy<'a> {
             Some(Mutation::ForgottenNotarizeVote) => Some(VoteKind::Notarize),
             Some(Mutation::ForgottenFinalizeVote) => Some(VoteKind::Finalize),
             Some(Mutation::ForgottenNullifyVote) => Some(VoteKind::Nullify),
-            Some(Mutation::LowUnanimousThreshold | Mutation::ForgottenRejoinBlock) | None => None,
+            Some(
+                Mutation::LowUnanimousThreshold
+                | Mutation::ForgottenRejoinBlock
+                | Mutation::UnsyncedSeal,
+            )
+            | None => None,
         };
-        let mut voter = self.tree.create_voter();
+        let seal = previous.get_committee().get_opening_seal();
+        let seal = seal.filter(|_| self.mutation != Some(Mutation::UnsyncedSeal));
+        let seal = seal.and_then(|seal| self.tree.find_block(&seal.head.header.compute_hash()));
+        let mut voter = self.tree.create_voter_at(seal.unwrap_or(ROOT));
         for message in previous.iter_retained_votes() {
             if Some(message.get_vote().body.kind) != forgotten_kind {
                 voter.restore_vote(message.clone());
@@ -309,7 +335,7 @@ impl<'a> Policy<'a> {
             let digest = BftProposal::compute_digest(parent_view, head, has_block, None);
             let vote = Vote {
                 kind: VoteKind::Propose,
-                epoch: self.tree.get_bft_epoch(),
+                epoch: self.tree.get_voting_epoch(proposal.head),
                 round: view.0,
                 digest,
             };

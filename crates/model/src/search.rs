@@ -91,7 +91,9 @@ pub fn check_model(
             let steps = path.iter().map(|certificate| certificate.format_description(tree));
             Counterexample { property, steps: steps.collect() }
         })?;
-        for (epoch, count) in (tree.get_first_epoch().0..).zip(&mut committed_block_counts) {
+        let offsets = [0, 1, 2 + u64::from(bounds.changes_set)];
+        let epochs = offsets.map(|offset| tree.get_first_epoch().0 + offset);
+        for (epoch, count) in epochs.into_iter().zip(&mut committed_block_counts) {
             let epochs =
                 tree.nodes[head].path.iter().map(|&block| tree.nodes[block].block.header.epoch);
             *count = epochs.filter(|other| other.0 == epoch).count().max(*count);

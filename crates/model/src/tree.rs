@@ -6,11 +6,12 @@ use kiravale_kernel::{AbortHistory, TermLength, Voter};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
-    AbortCertificate, Block, BlockInputs, ChainState, Digest, EntryKind, Epoch, FaultReport,
-    Handover, Header, Height, LedgerMatch, Mode, Request, RequestContent, Seal, Timestamp,
-    ValidatorIndex, View, VrfInput,
+    AbortCertificate, Block, BlockInputs, ChainState, Committee, Digest, EntryKind, Epoch,
+    FaultReport, Handover, Header, Height, LedgerMatch, Mode, Request, RequestContent, Seal,
+    Timestamp, ValidatorIndex, View, VrfInput,
 };
 
+use crate::set_change::{approve_set_change, build_set_change, certify_set_change};
 use crate::{Bounds, HONEST_COUNT};
 
 /// The first modeled epoch. Certificates of an earlier optimistic epoch exist.
@@ -42,14 +43,30 @@ pub struct Node {
     pub path: Vec<BlockIndex>,
     /// The sibling before it, if their subtrees differ only in hashes.
     pub previous_sibling: Option<BlockIndex>,
-    /// False if it breaks H1, B8 or S3.
+    /// False if it breaks H1, B8, S3 or G4.
     pub is_valid: bool,
+    /// The set that the block opens, if it is the seal of a set change.
+    pub next_set: Option<Arc<Committee>>,
+}
+
+impl Node {
+    /// Returns the state that a child of this block extends.
+    fn compute_parent_state(&self) -> Arc<ChainState> {
+        if self.state.is_set_retired {
+            Arc::new(self.state.enter_next_set())
+        } else {
+            self.state.clone()
+        }
+    }
 }
 
 impl Tree {
     pub fn new(bounds: Bounds) -> Self {
         let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
-        let root = build_root(&consortium);
+        let mut root = build_root(&consortium);
+        if bounds.changes_set {
+            approve_set_change(&consortium, Arc::make_mut(&mut root.state));
+        }
         Self::from_seal(bounds, consortium, &root)
     }
 
@@ -73,6 +90,12 @@ impl Tree {
         self.get_first_epoch().next()
     }
 
+    /// Returns the BFT epoch whose views vote on `block`.
+    pub fn get_voting_epoch(&self, block: BlockIndex) -> Epoch {
+        let epoch = self.nodes[block].block.header.epoch;
+        if self.bounds.changes_set { epoch.max(self.get_bft_epoch()) } else { self.get_bft_epoch() }
+    }
+
     /// Returns whether `block` is `ancestor` or descends from it.
     pub fn is_extension(&self, block: BlockIndex, ancestor: BlockIndex) -> bool {
         self.nodes[block].path.contains(&ancestor)
@@ -84,12 +107,18 @@ impl Tree {
 
     /// Returns an enabled voter whose ledger ends at the root.
     pub fn create_voter(&self) -> Voter {
-        let key = self.consortium.validator_keys[SIGNER.as_usize()].clone();
+        self.create_voter_at(ROOT)
+    }
+
+    /// Returns an enabled voter whose ledger ends at `seal`.
+    pub fn create_voter_at(&self, seal: BlockIndex) -> Voter {
+        let (key, node) =
+            (self.consortium.validator_keys[SIGNER.as_usize()].clone(), &self.nodes[seal]);
         let mut voter = Voter::new(
-            self.consortium.committee.clone(),
+            node.next_set.as_ref().unwrap_or(&self.consortium.committee).clone(),
             (SIGNER, key.into()),
             TermLength::new(self.bounds.term_length.into()),
-            self.nodes[ROOT].state.clone(),
+            node.compute_parent_state(),
         );
         voter.set_enabled(true);
         voter
@@ -146,7 +175,17 @@ impl Tree {
         {
             self.add_bft_blocks(child, depth - 1);
         }
-        if self.bounds.epoch_count > 2 {
+        if self.bounds.changes_set {
+            let change = build_set_change(&self.consortium, &self.nodes[parent].state);
+            let entry = Some(self.sign_entry(EntryKind::SetChange, encode(&change)));
+            let seal = self.add_block(parent, self.get_bft_epoch(), entry);
+            let next_epoch = self.nodes[seal].state.epoch;
+            self.add_siblings(seal, next_epoch, None, self.bounds.branch_count);
+            // G4: a block of the old set above the seal, and one of the new set without the seal.
+            self.add_invalid_block(seal, None);
+            let early_block = self.add_block(parent, next_epoch, None);
+            self.nodes[early_block].is_valid = false;
+        } else if self.bounds.epoch_count > 2 {
             // S3: a seal that lacks one Match.
             self.add_invalid_block(parent, Some(self.sign_seal(parent, HONEST_COUNT)));
             let entry = Some(self.sign_seal(parent, HONEST_COUNT + 1));
@@ -187,7 +226,7 @@ impl Tree {
         let kind =
             entry.as_ref().map_or("Block".to_owned(), |entry| format!("{:?}", entry.get_kind()));
         let inputs = BlockInputs { system_entry: entry, ..BlockInputs::default() };
-        let header = Header {
+        let mut header = Header {
             height: parent.block.header.height.next(),
             parent: parent.state.head,
             epoch,
@@ -195,8 +234,12 @@ impl Tree {
             inputs_digest: inputs.compute_digest(),
             ..parent.block.header
         };
+        let set_change =
+            inputs.system_entry.clone().filter(|it| it.get_kind() == EntryKind::SetChange);
+        let next_set =
+            set_change.map(|entry| certify_set_change(&self.consortium, &mut header, entry));
         let block = Arc::new(Block { header, inputs });
-        let state = parent.state.apply_block(
+        let state = parent.compute_parent_state().apply_block(
             &self.consortium.committee,
             &block,
             &block.inputs.system_entry,
@@ -208,6 +251,7 @@ impl Tree {
             path: [&parent.path[..], &[index]].concat(),
             previous_sibling: None,
             is_valid: true,
+            next_set,
         });
         index
     }
@@ -264,5 +308,6 @@ fn build_root(consortium: &TestConsortium) -> Node {
         path: vec![ROOT],
         previous_sibling: None,
         is_valid: true,
+        next_set: None,
     }
 }

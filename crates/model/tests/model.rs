@@ -11,10 +11,13 @@ const OPTIMISTIC: Bounds = Bounds {
     term_length: 1,
     follows_abort: false,
     loses_state: false,
+    changes_set: false,
 };
 const BFT: Bounds = Bounds { epoch_count: 2, depth: 0, view_count: 2, ..OPTIMISTIC };
 const SECOND_ABORT: Bounds = Bounds { follows_abort: true, ..OPTIMISTIC };
 const REJOIN: Bounds = Bounds { loses_state: true, ..OPTIMISTIC };
+
+const SET_CHANGE: Bounds = Bounds { epoch_count: 3, changes_set: true, ..BFT };
 
 /// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
@@ -108,6 +111,17 @@ fn holds_with_a_pipelined_term_after_a_rejoin() {
     assert_no_violation(Bounds { depth: 1, term_length: 2, loses_state: true, ..BFT }, &[1, 2]);
 }
 
+#[test]
+fn holds_across_a_set_change() {
+    assert_no_violation(SET_CHANGE, &[0, 2, 1]);
+}
+
+#[test]
+fn holds_with_a_pipelined_view_after_a_set_change() {
+    let bounds = Bounds { branch_count: 1, view_count: 3, term_length: 3, ..SET_CHANGE };
+    assert_no_violation(bounds, &[0, 3, 1]);
+}
+
 /// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
     ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
@@ -125,6 +139,7 @@ define_mutation_tests! {
     detects_forgotten_commit_vote: (ForgottenCommitVote, OPTIMISTIC) => AbortOrder,
     detects_forgotten_accept_vote_in_a_second_abort: (ForgottenAcceptVote, SECOND_ABORT) => AbortOrder,
     detects_forgotten_rejoin_block: (ForgottenRejoinBlock, REJOIN) => AbortOrder,
+    detects_unsynced_seal: (UnsyncedSeal, SET_CHANGE) => CommitOrder,
     detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
     detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
     detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,
