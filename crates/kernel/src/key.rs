@@ -1,8 +1,9 @@
 //! A validator's private key. Outside this crate it signs everything except votes.
 
 use kiravale_types::{
-    Batch, BatchHeader, Complaint, Digest, FaultReport, LedgerMatch, RelayAssignment, Request,
-    RequestContent, RequestError, SecretKey, Signable, Signed, ValidatorIndex, VrfInput, VrfProof,
+    Batch, BatchHeader, Complaint, Digest, FaultReport, LedgerMatch, PublicKey, RelayAssignment,
+    Request, RequestContent, RequestError, SecretKey, Signable, Signed, ValidatorIndex, VrfInput,
+    VrfProof,
 };
 
 use crate::LogIdentity;
@@ -38,6 +39,11 @@ impl From<SecretKey> for ValidatorKey {
 }
 
 impl ValidatorKey {
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
     /// Signs `body` as the validator `signer`.
     pub fn sign_statement<T: UnloggedStatement>(
         &self,
