@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
-    Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange, Request,
-    Timestamp, ValidatorIndex,
+    Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange,
+    PublicKey, Request, Timestamp, ValidatorIndex,
 };
 
-use crate::{Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
+use crate::{LinkEvent, Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
 
 /// The driver's clocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,9 +31,13 @@ pub struct RecoveredState {
     pub records: Option<Vec<Record>>,
 }
 
-/// An input to the core.
+/// An input to the core. Indexes are those of its current validator set.
 #[derive(Debug, Clone)]
 pub enum Event {
+    /// Input from the link that this key has authenticated. The key may be of any validator set (G5).
+    Link(PublicKey, LinkEvent),
+    /// The process is about to end. It should wait for [`crate::Validator::is_ready_to_stop`] (A4).
+    StopRequested,
     /// A control message arrived on the authenticated link from a peer.
     Message(ValidatorIndex, Message),
     /// A batch arrived on the authenticated link from its owner, or from a holder that was asked.

@@ -17,6 +17,7 @@ mod evidence;
 mod handover;
 mod instance;
 mod interface;
+mod link;
 mod message;
 mod optimistic;
 mod own_votes;
@@ -24,6 +25,7 @@ mod policy;
 mod recent_cache;
 mod record;
 mod recovery;
+mod reindexing;
 mod route;
 mod switch_policy;
 mod tally;
@@ -41,6 +43,7 @@ pub use kiravale_kernel::{
     Skip, SkipCertificate, SyncTicket, TermLength, ValidatorKey,
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
+pub use link::LinkEvent;
 pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
 pub use record::{LogError, Record, StateRecord, create_replay_filter, decode_log};
 pub use recovery::{

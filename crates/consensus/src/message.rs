@@ -13,6 +13,8 @@ use kiravale_types::{
     Vote, VoteCertificate,
 };
 
+use crate::reindexing::IndexMap;
+
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet. The vote
 /// log stores that encoding, so a new variant goes last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -60,7 +62,7 @@ pub enum Message {
         head: Option<Arc<CertifiedHead>>,
         /// The receiver's highest known vote of each kind.
         votes: Vec<Signed<Vote>>,
-        /// The first log identity that the receiver has sent in this validator set.
+        /// The first log identity that the receiver has sent under its key.
         log_identity: Option<Signed<LogIdentity>>,
         /// The sender's [`kiravale_types::ReadBarrier::last_vote`], whose block may have committed.
         barrier_vote: Option<((Epoch, u64), Digest)>,
@@ -101,6 +103,8 @@ pub struct Heartbeat {
     pub is_voting: bool,
     /// Whether it would propose a seal into optimistic mode as the leader (S3).
     pub can_seal: bool,
+    /// A4: the validator that leads instead of the sender, which is about to stop.
+    pub successor: Option<ValidatorIndex>,
     /// Its rates.
     pub flow: FlowReport,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
@@ -126,6 +130,12 @@ impl Heartbeat {
     /// leaves the bandwidth of frequent heartbeats to its download.
     pub(crate) fn is_download_only(&self) -> bool {
         !self.is_voting && self.flow.is_downloading
+    }
+
+    pub(crate) fn reindex(&mut self, indexes: &IndexMap) {
+        self.successor = self.successor.and_then(|successor| indexes.map_index(successor));
+        self.flow.refused_lanes = indexes.map_set(self.flow.refused_lanes);
+        self.flow.fetched_lanes = indexes.map_set(self.flow.fetched_lanes);
     }
 }
 

@@ -310,3 +310,6 @@ pub const DOWNLOAD_SILENCE_TIMEOUT: Duration = ms(2500);
 pub const LATE_SOURCE_AGE: Duration = ms(1300);
 /// The time between two requests for a download.
 pub const CATCH_UP_INTERVAL: Duration = ms(200);
+/// A4: each planned stop raises the validator's leader backoff, which falls by one per 10 minutes. From
+/// this level on a stop counts as a stall, so a faulty validator cannot force switches for free.
+pub const MAX_PLANNED_STOP_COUNT: u8 = 3;

@@ -75,8 +75,8 @@ pub enum LogError {
     LaterSet(u64),
 }
 
-/// Decodes the records of a log that apply under `committee`. Those of earlier sets name validators
-/// by other indexes, and no epoch of theirs is open, so only a validator's own state carries over.
+/// Decodes the records of a log that apply under `committee`. Of earlier sets it keeps what a
+/// running validator keeps (G4).
 pub fn decode_log(payloads: Vec<Bytes>, committee: &Committee) -> Result<Vec<Record>, LogError> {
     let (mut set_number, mut records) = (0, Vec::new());
     for payload in payloads {
@@ -87,15 +87,17 @@ pub fn decode_log(payloads: Vec<Bytes>, committee: &Committee) -> Result<Vec<Rec
         if set_number > committee.get_number() {
             return Err(LogError::LaterSet(set_number));
         }
-        if set_number == committee.get_number() || record.outlives_set() {
+        if set_number == committee.get_number() {
             records.push(record.check_range(committee)?);
+        } else {
+            records.extend(record.carry_to_set(set_number, committee));
         }
     }
     Ok(records)
 }
 
 /// Returns a filter for the records of one log file, in order. It refuses the batches that a start
-/// would discard: those of another set than `committee`, and those up to `committed_cut`.
+/// would discard: those of keys that `committee` lacks, and those up to `committed_cut`.
 pub fn create_replay_filter(
     committee: &Committee,
     committed_cut: &Cut,
@@ -107,9 +109,12 @@ pub fn create_replay_filter(
             set_number = number;
             true
         }
-        Ok(Record::Batch(batch)) => {
-            set_number == committee.get_number()
-                && batch.bind_to_set(committee).is_none_or(|it| committed_cut.is_below(it.get_id()))
+        Ok(Record::Batch(batch)) if set_number == committee.get_number() => {
+            batch.bind_to_set(committee).is_none_or(|it| committed_cut.is_below(it.get_id()))
+        }
+        Ok(record @ Record::Batch(_)) => {
+            let carried = record.carry_to_set(set_number, committee);
+            matches!(carried, Some(Record::Batch(batch)) if committed_cut.is_below(batch.get_id()))
         }
         _ => true,
     }
@@ -135,25 +140,39 @@ impl Record {
         Self::parse(bytes)?.check_range(committee)
     }
 
-    /// Returns the record that starts a log file of `committee`. Set 0 needs none.
+    /// Returns the record that precedes those of `committee` in each log file. Set 0 needs none.
     pub(crate) fn build_set_marker(committee: &Committee) -> Option<Self> {
         let number = committee.get_number();
         (number > 0).then_some(Self::State(StateRecord::ValidatorSet(number)))
     }
 
-    fn outlives_set(&self) -> bool {
-        use StateRecord::{Evidence, LogIdentity, Rejoined, RejoinedAtBlock, Started, StateLost};
-        matches!(
-            self,
+    /// G4: returns what `committee` keeps of this record of the earlier set `set_number`.
+    fn carry_to_set(self, set_number: u64, committee: &Committee) -> Option<Self> {
+        use StateRecord::{
+            Evidence, LogIdentity, Rejoined, RejoinedAtBlock, Started, StateLost, Witnessed,
+        };
+        let previous = committee.get_set_by_number(set_number)?;
+        match self {
+            Self::Batch(batch) => {
+                batch.bind_to_set(previous)?.carry_to_set(previous, committee).map(Self::Batch)
+            }
+            Self::State(Witnessed { log_identities, .. }) if !log_identities.is_empty() => {
+                let identities = log_identities.into_iter().filter_map(|identity| {
+                    let signer =
+                        committee.find_validator(previous.get_public_key(identity.signer)?)?;
+                    Some(Signed { signer, ..identity })
+                });
+                Some(Self::State(Witnessed {
+                    votes: Vec::new(),
+                    log_identities: identities.collect(),
+                }))
+            }
             Self::State(
-                Started(_)
-                    | StateLost
-                    | Rejoined(..)
-                    | RejoinedAtBlock(..)
-                    | LogIdentity(_)
-                    | Evidence(_)
-            )
-        )
+                Started(_) | StateLost | Rejoined(..) | RejoinedAtBlock(..) | LogIdentity(_)
+                | Evidence(_),
+            ) => Some(self),
+            Self::State(_) => None,
+        }
     }
 
     fn parse(bytes: Bytes) -> Result<Self, DecodeError> {

@@ -11,7 +11,7 @@ use kiravale_types::{
 use crate::{Event, ValidatorKey};
 
 /// The first byte of a frame to or from a relay. That of a batch is its version.
-const RELAY_TAG: u8 = u8::MAX;
+pub(crate) const RELAY_TAG: u8 = u8::MAX;
 
 /// The purpose of one copy of a batch.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -28,6 +28,7 @@ pub enum Route {
 /// The parts of a signed [`RelayAssignment`] that the batch and the link do not imply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RelayHeader {
+    pub(crate) set_number: u64,
     pub(crate) recipients: ValidatorSet,
     signature: Signature,
 }
@@ -41,17 +42,26 @@ impl RelayHeader {
     ) -> Self {
         let signed =
             key.sign_statement(assignment, committee.get_ledger_id(), assignment.batch.owner);
-        Self { recipients: assignment.recipients, signature: signed.signature }
+        Self {
+            set_number: assignment.set_number,
+            recipients: assignment.recipients,
+            signature: signed.signature,
+        }
     }
 
+    /// Returns whether the owner has assigned `batch` to this link. The receiver is the relay if the
+    /// sender is the owner, and otherwise a recipient.
     pub(crate) fn verify_assignment(
         &self,
         committee: &Committee,
         batch: BatchId,
-        relay: ValidatorIndex,
+        (sender, receiver): (ValidatorIndex, ValidatorIndex),
     ) -> bool {
-        let body = RelayAssignment { batch, relay, recipients: self.recipients };
-        committee.verify(&Signed { body, signer: batch.owner, signature: self.signature })
+        let Self { set_number, recipients, signature } = *self;
+        let relay = if sender == batch.owner { receiver } else { sender };
+        let body = RelayAssignment { set_number, batch, relay, recipients };
+        (relay == receiver || recipients.contains(receiver))
+            && committee.verify(&Signed { body, signer: batch.owner, signature })
     }
 }
 

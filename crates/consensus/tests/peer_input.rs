@@ -264,7 +264,7 @@ fn sign_relay_header(
     relay: ValidatorIndex,
 ) -> RelayHeader {
     let recipients = (0..256).map(ValidatorIndex).collect();
-    let assignment = RelayAssignment { batch: *batch.get_id(), relay, recipients };
+    let assignment = RelayAssignment { set_number: 0, batch: *batch.get_id(), relay, recipients };
     let key = consortium.validator_keys[OWNER.as_usize()].clone().into();
     RelayHeader::sign_assignment(assignment, &consortium.committee, &key)
 }
@@ -324,6 +324,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         quorum_round_trip_us: values[13] as u32,
         sync_duration_ms: values[19] as u32,
         build_duration_ms: values[22] as u32,
+        successor: (values[31] % 8).checked_sub(1).map(|index| ValidatorIndex(index as u16)),
         can_seal: values[22] % 2 == 1,
         pacing_interval_ms: values[13] as u8,
         wall_clock: Timestamp(values[14]),

@@ -118,6 +118,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             quorum_round_trip_us: 3000,
             sync_duration_ms: 1,
             build_duration_ms: 1,
+            successor: None,
             can_seal: true,
             pacing_interval_ms: 20,
             wall_clock: Timestamp(1),

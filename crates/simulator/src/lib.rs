@@ -23,7 +23,9 @@ pub use cluster::Cluster;
 pub use invariants::Violation;
 pub use network::{LinkFaults, Packet, Payload, Verdict};
 pub use node::Disk;
-pub use scenario::{COMMIT_RESUME_TIMEOUT, FIRST_SET_CHANGE_SEED, is_seed_overloaded};
+pub use scenario::{
+    COMMIT_RESUME_TIMEOUT, FIRST_MAINTENANCE_SEED, FIRST_SET_CHANGE_SEED, is_seed_overloaded,
+};
 pub use settings::Settings;
 pub use world::BranchCounts;
 

@@ -22,7 +22,7 @@ pub struct Packet {
     pub source: NodeId,
     /// The receiver.
     pub destination: NodeId,
-    /// The validator set of the sender. A receiver in another set has no connection to it.
+    /// The validator set of the sender, which determines the keys of the link.
     pub set_number: u64,
     /// The route of a batch.
     pub route: Route,

@@ -27,6 +27,8 @@ pub struct Settings {
     pub max_compute_latency: Duration,
     /// From a commit to the sync of the ledger.
     pub max_ledger_sync_latency: Duration,
+    /// Whether a validator enters the next set as soon as it has stored the seal, and not after a random delay.
+    pub enters_sets_at_once: bool,
     /// The number of records in a vote log file at which the driver requests a rotation.
     pub rotation_record_count: usize,
     /// Per validator of the committee: the items that a core and its builder may hold. The protocol's
@@ -54,6 +56,7 @@ impl Settings {
             max_sync_latency: Duration::from_millis(3),
             max_compute_latency: Duration::from_millis(1),
             max_ledger_sync_latency: Duration::from_millis(500),
+            enters_sets_at_once: false,
             rotation_record_count: 200,
             max_item_count_per_validator: 1024,
             trace_line_count: 400,

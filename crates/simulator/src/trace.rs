@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kiravale_consensus::{Action, Event, Message, Recipient, Record, StateRecord};
+use kiravale_consensus::{Action, Event, LinkEvent, Message, Recipient, Record, StateRecord};
 use kiravale_types::{BatchId, Block, Digest, Signed, Vote, VoteCertificate};
 
 use crate::NodeId;
@@ -49,6 +49,10 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::Batch(peer, batch) | Event::RelayedBatch(peer, batch, _) => {
             format!("  <- v{peer} {}", describe_batch(batch.get_id()))
         }
+        Event::Link(_, LinkEvent::Message(set_number, message)) => {
+            format!("  <- set {set_number} {}", describe_message(message)?)
+        }
+        Event::Link(_, input) => format!("  <- another set {input:?}"),
         Event::Requests(requests) => format!("  receives {} requests", requests.len()),
         Event::PeerConnected(peer) => format!("  connected to v{peer}"),
         Event::BatchVerified { id, is_valid } => {
@@ -63,6 +67,7 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::FreshHeadRequested => "  fresh head requested".to_owned(),
         Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
         Event::LedgerCheckFailed
+        | Event::StopRequested
         | Event::PeerDisconnected(_)
         | Event::MessagesDelayed(_)
         | Event::DownloadAdvanced

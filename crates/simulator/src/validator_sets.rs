@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use kiravale_types::{Committee, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Committee, PublicKey, ValidatorIndex, ValidatorSet};
 
 /// One validator set with the member number of each of its validators.
 #[derive(Debug, Clone)]
@@ -38,6 +38,10 @@ impl MemberSet {
 
     pub(crate) fn find_index(&self, member: ValidatorIndex) -> Option<ValidatorIndex> {
         self.committee.iter_validators().find(|&index| self.get_member(index) == member)
+    }
+
+    pub(crate) fn find_key(&self, member: ValidatorIndex) -> Option<PublicKey> {
+        self.committee.get_public_key(self.find_index(member)?).copied()
     }
 
     /// Converts indexes to member numbers.

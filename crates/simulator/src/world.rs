@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Committee, Digest, RequestKey, SecretKey};
+use kiravale_types::{Batch, BatchId, Committee, RequestKey, SecretKey};
 
 use crate::invariants::Invariants;
 use crate::network::Network;
@@ -35,8 +35,8 @@ pub(crate) struct World {
     pub(crate) governance_keys: Vec<SecretKey>,
     /// Whether any governance entry has been signed.
     pub(crate) has_governance: bool,
-    /// By set number and digest.
-    batch_validity: HashMap<(u64, Digest), bool>,
+    /// By set number and id.
+    batch_validity: HashMap<(u64, BatchId), bool>,
 }
 
 impl World {
@@ -69,13 +69,10 @@ impl World {
         self.trace.record(self.scheduler.get_now(), node, describe);
     }
 
-    /// Validity is a function of the digest and the set (L4), so one verification serves all nodes.
+    /// Validity is a function of the id and the set (L4), so one verification serves all nodes.
     pub(crate) fn verify_batch(&mut self, batch: &Batch, committee: &Committee) -> bool {
         let verify = || Batch::verify_each(std::slice::from_ref(batch), committee)[0];
-        *self
-            .batch_validity
-            .entry((committee.get_number(), batch.get_id().digest))
-            .or_insert_with(verify)
+        *self.batch_validity.entry((committee.get_number(), *batch.get_id())).or_insert_with(verify)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Fixed seeds of the random scenario.
 
 use kiravale_simulator::{
-    COMMIT_RESUME_TIMEOUT, CampaignReport, FIRST_SET_CHANGE_SEED, is_seed_overloaded, run_campaign,
-    run_seed,
+    COMMIT_RESUME_TIMEOUT, CampaignReport, FIRST_MAINTENANCE_SEED, FIRST_SET_CHANGE_SEED,
+    is_seed_overloaded, run_campaign, run_seed,
 };
 
 const TRACE_LINE_COUNT: usize = 300;
@@ -52,6 +52,18 @@ fn fixed_seeds_pass_with_set_changes() {
     assert_no_failure(&report);
     assert!(report.branch_run_counts["set_retired"] >= seed_count / 2, "{report}");
     assert!(report.branch_run_counts["set_learned_from_peer"] >= seed_count / 10, "{report}");
+}
+
+#[test]
+fn fixed_seeds_pass_with_live_set_changes_and_planned_stops() {
+    let seed_count = 60;
+    let report = run_campaign(FIRST_MAINTENANCE_SEED..FIRST_MAINTENANCE_SEED + seed_count, None, 2);
+    assert_no_failure(&report);
+    for branch in
+        ["set_entered", "retired_key_ignored", "next_set_input_deferred", "leader_succeeded"]
+    {
+        assert!(report.branch_run_counts[branch] >= seed_count / 10, "{branch}: {report}");
+    }
 }
 
 #[test]

@@ -124,6 +124,8 @@ impl Signable for BatchSummary {
 /// The statement of a batch's owner that `relay` sends the batch to `recipients` (F7).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
 pub struct RelayAssignment {
+    /// The validator set that the indexes belong to.
+    pub set_number: u64,
     /// The batch.
     pub batch: BatchId,
     /// The validator that forwards it.

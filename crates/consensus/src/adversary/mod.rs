@@ -125,6 +125,13 @@ impl Adversary {
         }
     }
 
+    /// Follows `Validator::enter_next_set`. The behavior starts again, with the indexes of the new set.
+    pub fn enter_next_set(&mut self, config: &Config) {
+        self.context.config = config.clone();
+        let behavior = self.active.take().map(|(behavior, _)| behavior);
+        self.set_behavior(behavior);
+    }
+
     /// Returns the event that the validator receives instead of `event`.
     pub fn filter_event(&mut self, event: Event, now: Now) -> Option<Event> {
         self.context.now = now.monotonic;

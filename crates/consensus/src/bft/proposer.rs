@@ -26,7 +26,9 @@ impl Bft {
         let view = self.get_voting_view(context);
         let is_proposer = context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
             && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
-            && (self.current.is_open || self.current.leader == Some(context.env.config.own_index));
+            && (self.current.is_open
+                || (self.current.leader == Some(context.env.config.own_index)
+                    && !context.env.is_stopping));
         if !is_proposer {
             return;
         }
@@ -70,15 +72,19 @@ impl Bft {
             }
             return Ok(());
         }
+        let is_handover = parent.epoch < self.epoch;
         // B7: a handover cannot be empty, so it is the same block in every view.
         let timestamp = if are_views_failing {
             parent.header.timestamp
         } else {
             env.choose_timestamp(parent.header.timestamp)
         };
+        // G4: nothing is ordered between a handover and a due seal, so pacing would only add to that pause.
+        let interval = env.timing.block_interval
+            * u32::from(!parent.registry.is_set_change_due() || !is_handover);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
-        self.propose_at = env.get_time() + env.timing.block_interval;
+        self.propose_at = env.get_time() + interval;
         Ok(())
     }
 

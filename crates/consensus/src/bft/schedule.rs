@@ -12,13 +12,19 @@ use crate::policy::{BASE_SKIP_DURATION, MAX_SKIP_DURATION};
 use super::TermLength;
 
 /// Returns the permutation through which the terms of `epoch` rotate, before any is skipped.
+///
+/// In the first epoch of a set, the proposer of its seal leads first, because batches and announcements
+/// are already routed to it. New keys lead last, because they may still be connecting.
 pub fn get_leader_order(committee: &Committee, epoch: Epoch) -> Vec<ValidatorIndex> {
     let mut order: Vec<_> = committee.iter_validators().collect();
+    let seal = committee.get_opening_seal().filter(|_| epoch == committee.get_first_epoch());
     order.sort_by_cached_key(|validator| {
-        Digest::hash_value(
-            "kiravale/leader-order/v1",
-            &(committee.get_ledger_id(), epoch, validator),
-        )
+        let key = &committee.get_validators()[validator.as_usize()].validator.public_key;
+        let rank = seal.zip(committee.get_previous_set()).map(|(seal, previous)| {
+            (seal.entry.request.get_client() != *key, previous.find_validator(key).is_none())
+        });
+        let input = (committee.get_ledger_id(), epoch, validator);
+        (rank, Digest::hash_value("kiravale/leader-order/v1", &input))
     });
     order
 }
@@ -32,12 +38,19 @@ pub fn predict_leaders(
 ) -> Vec<ValidatorIndex> {
     let (distant, mut leaders): (Vec<_>, Vec<_>) = (get_leader_order(committee, epoch).into_iter())
         .partition(|leader| status.peers.get(leader.as_usize()).is_some_and(|it| it.is_distant));
-    let offset = TermLength::DEFAULT.get_term(view) % leaders.len().max(1) as u64;
+    let term = TermLength::DEFAULT.get_term(view).saturating_sub(get_first_term(committee, epoch));
+    let offset = term % leaders.len().max(1) as u64;
     leaders.rotate_left(offset as usize);
     [leaders, distant].concat()
 }
 
+/// Returns the term that the first validator of [`get_leader_order`] leads. View 1 is in term 1.
+fn get_first_term(committee: &Committee, epoch: Epoch) -> u64 {
+    u64::from(committee.get_number() > 0 && epoch == committee.get_first_epoch())
+}
+
 pub(super) struct LeaderSchedule {
+    first_term: u64,
     order: Vec<ValidatorIndex>,
     max_skipped_count: usize,
     terms: TermLength,
@@ -46,6 +59,7 @@ pub(super) struct LeaderSchedule {
 impl LeaderSchedule {
     pub fn new(committee: &Committee, epoch: Epoch, terms: TermLength) -> Self {
         Self {
+            first_term: get_first_term(committee, epoch),
             order: get_leader_order(committee, epoch),
             max_skipped_count: committee.get_fault_limit(),
             terms,
@@ -77,6 +91,7 @@ impl LeaderSchedule {
             !skipped.contains(leader) && !parent.validators[leader.as_usize()].is_distant
         };
         let leaders: Vec<_> = self.order.iter().filter(is_eligible).collect();
-        *leaders[(self.terms.get_term(view) % leaders.len() as u64) as usize]
+        let term = self.terms.get_term(view).saturating_sub(self.first_term);
+        *leaders[(term % leaders.len() as u64) as usize]
     }
 }

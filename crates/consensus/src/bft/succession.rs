@@ -35,8 +35,9 @@ impl Bft {
         let CurrentView { selected_proposer, leader, is_open, .. } = self.current;
         let is_same_term = self.terms.get_term(view) == self.terms.get_term(self.current.view);
         let followed = if is_open { selected_proposer } else { leader }.filter(|_| is_same_term);
-        let is_confirmed =
-            self.proposals.find_by_head(view, head).any(|it| Some(it.vote.signer) == followed);
+        let is_confirmed = self.proposals.find_by_head(view, head).any(|proposal| {
+            context.env.peers.iter_succession(proposal.vote.signer).any(|it| Some(it) == followed)
+        });
         let mut leader = followed;
         if !is_confirmed {
             let check = LeaderCheck { view, head, followed, started_at: context.env.get_time() };
@@ -47,6 +48,23 @@ impl Bft {
             leader = followed.or_else(|| self.find_proposer(context, check));
         }
         leader.filter(|&leader| can_lead(&context.chain, leader, head))
+    }
+
+    /// A4: a leader that stops passes its term on, from the first view for which it has not proposed.
+    /// The deadlines run on, so faulty leaders gain no time by it.
+    pub(super) fn follow_successor(&mut self, context: &mut Context) {
+        let Some(leader) = self.current.leader.filter(|_| !self.current.is_open) else { return };
+        let proposers = self.proposals.get_proposers(self.get_voting_view(context));
+        let peers = &context.env.peers;
+        let successor = peers
+            .iter_succession(leader)
+            .find(|&it| proposers.contains(it) || peers.get_successor(it).is_none());
+        let head = context.chain.get_committed().head;
+        if successor.is_some_and(|it| it != leader && can_lead(&context.chain, it, head)) {
+            context.env.count_branch("leader_succeeded");
+            context.env.request_poll();
+            self.current.leader = successor;
+        }
     }
 
     /// Returns whether the leader depends on the proposals of the term's first view.

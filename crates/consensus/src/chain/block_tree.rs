@@ -395,6 +395,12 @@ impl BlockTree {
             node.stage = stage;
         }
     }
+
+    /// G4: drops the uncommitted blocks. Build ids continue, so a late result finds no target.
+    pub(super) fn enter_next_set(&mut self, root: Arc<ChainState>) {
+        let Self { recent, next_build_id, .. } = std::mem::replace(self, Self::new(root));
+        (self.recent, self.next_build_id) = (recent, next_build_id);
+    }
 }
 
 impl Node {

@@ -247,4 +247,10 @@ impl Chain {
             .as_ref()
             .is_none_or(|head| head.votes.body.get_slot() < certificate.body.get_slot())
     }
+
+    /// G4: `state` is that of the committed seal, with the indexes of the next set.
+    pub fn enter_next_set(&mut self, state: Arc<ChainState>) {
+        self.tree.enter_next_set(state);
+        self.pending = PendingCertificates::default();
+    }
 }

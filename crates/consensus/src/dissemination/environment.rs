@@ -17,6 +17,7 @@ use crate::dissemination::fetcher::Fetcher;
 use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::dissemination::peers::{Peers, Timing};
 use crate::policy::FETCH_DELAY;
+use crate::reindexing::Reindexing;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 
 /// Counters for tests and operators. No rule reads them.
@@ -39,6 +40,8 @@ pub(crate) struct Environment {
     pub slack: Slack,
     pub fetcher: Fetcher,
     pub diagnostics: Diagnostics,
+    /// A4: whether the driver has requested a planned stop.
+    pub is_stopping: bool,
     actions: Vec<Action>,
     deadline: Duration,
     /// The total time for which the core should have run and did not.
@@ -63,6 +66,7 @@ impl Environment {
             config,
             now,
             diagnostics: Diagnostics::default(),
+            is_stopping: false,
             actions: Vec::new(),
             deadline: now.monotonic,
             suspended_duration: Duration::ZERO,
@@ -274,6 +278,21 @@ impl Environment {
 
     pub fn count_branch(&mut self, name: &'static str) {
         *self.diagnostics.branch_counts.entry(name).or_default() += 1;
+    }
+
+    /// G4. Tickets and outstanding jobs continue. The actions that name a peer by index may be lost anyway.
+    pub fn enter_next_set(&mut self, config: Config, reindexing: &Reindexing) {
+        self.actions.retain(|it| {
+            !matches!(it, Action::Send(..) | Action::SendBatch(..) | Action::CatchUp { .. })
+        });
+        self.peers.enter_next_set(&config, reindexing);
+        self.peers.refresh_liveness(self.timing.get_excess_round_trip(), self.get_time());
+        self.grants.reindex(&reindexing.by_member);
+        self.fetcher.enter_next_set(&config, &reindexing.by_key);
+        let leader = reindexing.by_member.map_index(self.slack.leader);
+        self.slack = Slack::new(&config, &self.peers, leader.unwrap_or(config.own_index));
+        self.diagnostics.faulty_peers = reindexing.by_key.map_set(self.diagnostics.faulty_peers);
+        self.config = config;
     }
 }
 

@@ -10,7 +10,8 @@ use super::Environment;
 use super::answer_budget::AnswerBudget;
 use super::flow::{Broadcast, Forwarding};
 use super::lane::{Lanes, OwnLane};
-use crate::policy::{COPY_BURST, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
+use crate::policy::{COPY_BURST, FETCH_MARGIN, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
+use crate::reindexing::Reindexing;
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
 pub(crate) struct Uplink {
@@ -109,5 +110,44 @@ impl Uplink {
         if self.answer_budget.try_spend(env, peer, message.compute_size()) {
             env.send(Recipient::One(peer), message);
         }
+    }
+
+    /// G4: sends each rotated peer the own batches that may have been lost with the link to its old key.
+    pub fn resend_to_rotated_peers(
+        &mut self,
+        env: &mut Environment,
+        lanes: &Lanes,
+        Reindexing { by_key, by_member }: &Reindexing,
+    ) {
+        let is_rotated =
+            |&peer: &_| by_key.find_previous_index(peer) != by_member.find_previous_index(peer);
+        for peer in env.get_committee().iter_validators().filter(is_rotated) {
+            let time = env.get_time().saturating_sub(env.peers.get_round_trip(peer) + FETCH_MARGIN);
+            for batch in
+                self.own_lane.send_window.iter_sent_since(time).filter_map(|id| lanes.get_batch(id))
+            {
+                if self.answer_budget.try_spend(env, peer, batch.as_bytes().len()) {
+                    env.push_action(Action::SendBatch(
+                        Recipient::One(peer),
+                        batch.clone(),
+                        Route::Direct,
+                        Duration::ZERO,
+                    ));
+                }
+            }
+        }
+    }
+
+    /// G4. `env` is in the next set, and `lanes` is not yet.
+    pub fn enter_next_set(
+        &mut self,
+        env: &mut Environment,
+        lanes: &Lanes,
+        reindexing: &Reindexing,
+    ) {
+        self.own_lane.enter_next_set(env, lanes, &reindexing.by_key);
+        self.broadcast.reindex(&reindexing.by_key);
+        self.forwarding.enter_next_set(env.get_committee(), &reindexing.by_member);
+        self.answer_budget = AnswerBudget::new(env.get_committee());
     }
 }

@@ -4,7 +4,7 @@
 //! - A peer sends new evidence: hold it, and do the same if it has not committed in time.
 //! - Evidence is held, or the ledger flags a validator: complain in optimistic mode (A1), and sign
 //!   no Ready in BFT mode (S2).
-//! - The core is replaced, at a restart or a set change: take the evidence from the vote log.
+//! - The validator restarts: take the evidence from the vote log.
 //! - The validator is flagged, or the evidence is no longer new: drop it.
 
 mod vote_history;
@@ -24,6 +24,7 @@ pub(crate) use self::vote_history::VoteHistory;
 use crate::dissemination::Environment;
 use crate::dissemination::lane::{Lanes, OwnLane};
 use crate::policy::{INVALID_EVIDENCE_PENALTY, MAX_PUBLISH_DELAY, PUBLISH_DELAY};
+use crate::reindexing::IndexMap;
 use crate::{Config, Message, Recipient, Record, StateRecord, SyncTicket};
 
 /// The batches that one arriving batch is compared with. More than one exists only if some are
@@ -204,6 +205,13 @@ impl EvidencePool {
                 own_lane.admit_system_entry(sign_evidence_entry(&env.config, &pending.evidence));
             }
         }
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        let pending = std::mem::take(&mut self.pending).into_iter();
+        self.pending =
+            pending.filter_map(|(accused, it)| Some((indexes.map_index(accused)?, it))).collect();
+        indexes.move_values(&mut self.ignored_until, Duration::default);
     }
 }
 

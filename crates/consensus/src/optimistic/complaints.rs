@@ -16,7 +16,7 @@ use crate::dissemination::peers::is_peer_slow;
 use crate::instance::Context;
 use crate::policy::{
     BUILDS_PER_COMMIT, COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, MAX_COMPLAINT_DELAY,
-    SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
+    MAX_PLANNED_STOP_COUNT, SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
 };
 use crate::switch_policy::can_replace_slow_sequencer;
 use crate::{Message, Recipient, tally};
@@ -182,6 +182,17 @@ fn find_causes(
         .filter(|&validator| !exempt.contains(validator))
         .filter(|&validator| env.peers.is_stalled(validator));
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
+    for (validator, record) in env.get_committee().iter_validators().zip(&committed.validators) {
+        if !record.is_exempt && env.peers.get_successor(validator).is_some() {
+            // A4: ledger time makes all validators name the same cause.
+            let level = record.leader_backoff.get_level(committed.header.timestamp);
+            causes.push(if level < MAX_PLANNED_STOP_COUNT {
+                ComplaintCause::PlannedStop(validator)
+            } else {
+                ComplaintCause::ValidatorStalled(validator)
+            });
+        }
+    }
     let flagged = evidence.get_accused().union(committed.get_flagged()).difference(exempt);
     causes.extend(flagged.iter().map(ComplaintCause::ValidatorFlagged));
     causes

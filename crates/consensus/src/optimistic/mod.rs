@@ -170,6 +170,7 @@ impl Optimistic {
             AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
                 validator != self.sequencer
             }
+            AbortCause::Complaints(ComplaintCause::PlannedStop(_)) => true,
             cause => cause == AbortCause::Complaints(ComplaintCause::Governance),
         };
         let Context { env, chain, .. } = context;

@@ -25,6 +25,7 @@ pub(crate) use self::witness::Witness;
 use crate::dissemination::Environment;
 use crate::instance::Context;
 use crate::policy::{QUERY_INTERVAL, REJOIN_INTERVAL};
+use crate::reindexing::IndexMap;
 use crate::{LogIdentity, Message, Phase, Recipient, Record, StateRecord, SyncTicket};
 
 /// The start counter of a reconstructed log, which may be below that of the validator's batches (D6).
@@ -53,6 +54,7 @@ pub(crate) struct Recovery {
     log_identity: Signed<LogIdentity>,
     /// Covers the record of `log_identity`, unless that was restored.
     identity_ticket: Option<SyncTicket>,
+    /// The peers that have answered, and so hold a log identity of this key durably.
     answered: ValidatorSet,
     query_at: Duration,
     /// The nonce of the Rejoin entry, and this validator's last committed Rejoin when it was chosen.
@@ -61,15 +63,14 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// Logs a new identity at the log's first start in the validator set.
+    /// Logs the identity at the log's first start in the validator set. Its nonce never changes.
     pub fn new(env: &mut Environment, logged: LoggedStarts) -> Self {
         let (set_number, mut identity_ticket) = (env.get_committee().get_number(), None);
+        let nonce = logged.log_identity.map_or(env.config.start_nonce, |it| it.body.nonce);
         let log_identity = logged.log_identity.filter(|it| it.body.set_number == set_number);
         let log_identity = log_identity.unwrap_or_else(|| {
-            let identity = env.sign(LogIdentity { set_number, nonce: env.config.start_nonce });
-            env.log(Record::State(StateRecord::LogIdentity(identity)));
             identity_ticket = Some(env.request_sync());
-            identity
+            log_own_identity(env, nonce)
         });
         Self {
             is_starting: true,
@@ -92,6 +93,26 @@ impl Recovery {
             (false, true) => Phase::Rejoining,
             (false, false) => Phase::Voting,
         }
+    }
+
+    /// D3: returns whether this start has had its answers and has caught up.
+    pub fn has_passed_check(&self) -> bool {
+        self.start_ticket.is_some()
+    }
+
+    /// D3: returns whether any q - 1 answers to another log of this key would show it an identity.
+    pub fn is_identity_known(&self, env: &Environment) -> bool {
+        self.answered.len() >= 2 * env.get_committee().get_fault_limit()
+    }
+
+    /// G4: the answers of continuing keys to a continuing key still count, if D3 was complete.
+    pub fn enter_next_set(&mut self, env: &mut Environment, by_key: &IndexMap) {
+        let is_continued =
+            self.has_passed_check() && by_key.map_index(self.log_identity.signer).is_some();
+        self.answered =
+            if is_continued { by_key.map_set(self.answered) } else { ValidatorSet::default() };
+        self.log_identity = log_own_identity(env, self.log_identity.body.nonce);
+        (self.query_at, self.rejoin_at) = Default::default();
     }
 
     /// L1.
@@ -124,7 +145,7 @@ impl Recovery {
         }
         let Signed { body: own, signer: own_index, .. } = self.log_identity;
         let is_other_log = |shown: Signed<LogIdentity>| {
-            (shown.signer, shown.body.set_number) == (own_index, own.set_number)
+            shown.signer == own_index
                 && shown.body.nonce != own.nonce
                 && env.get_committee().verify(&shown)
         };
@@ -269,6 +290,12 @@ impl Recovery {
             env.send(Recipient::All, Message::Rejoin(entry));
         }
     }
+}
+
+fn log_own_identity(env: &mut Environment, nonce: [u8; 16]) -> Signed<LogIdentity> {
+    let identity = env.sign(LogIdentity { set_number: env.get_committee().get_number(), nonce });
+    env.log(Record::State(StateRecord::LogIdentity(identity)));
+    identity
 }
 
 fn get_own_rejoin(context: &Context) -> Option<RejoinRecord> {

@@ -66,4 +66,10 @@ impl ReplayProgress {
             lane.request_empty_batch();
         }
     }
+
+    /// G4: the seal covers every barrier of the old set. A start that has not passed D3 needs new answers.
+    pub fn enter_next_set(&mut self, has_passed_check: bool) {
+        (self.head, self.barrier) = (None, None);
+        self.peer_barriers = (!has_passed_check).then(BTreeMap::new);
+    }
 }

@@ -7,6 +7,7 @@ use kiravale_types::{Committee, EntryKind, Request, Signed, ValidatorIndex, Vote
 
 use crate::dissemination::Environment;
 use crate::policy::{MIN_REJOIN_INTERVAL, WITNESS_SYNC_DELAY};
+use crate::reindexing::IndexMap;
 use crate::{LogIdentity, Message, Record, StateRecord, SyncTicket};
 
 pub(crate) struct Witness {
@@ -22,7 +23,7 @@ pub(crate) struct Witness {
 #[derive(Default, Clone)]
 struct PeerRecord {
     last_votes: BTreeMap<VoteKind, Signed<Vote>>,
-    /// The first one in this validator set.
+    /// The first one under its key.
     log_identity: Option<Signed<LogIdentity>>,
     /// Covers the record of `log_identity`, unless that was restored.
     identity_ticket: Option<SyncTicket>,
@@ -159,5 +160,16 @@ impl Witness {
             && committee.get_public_key(from) == Some(&entry.get_client())
             && entry.verify(committee.get_ledger_id()).is_ok();
         env.require_valid(from, is_valid)
+    }
+
+    /// G4: keeps only the log identities of continuing keys.
+    pub fn enter_next_set(&mut self, own_index: ValidatorIndex, by_key: &IndexMap) {
+        by_key.move_values(&mut self.peers, PeerRecord::default);
+        for (signer, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
+            peer.log_identity.iter_mut().for_each(|identity| identity.signer = signer);
+            (peer.last_votes, peer.query_nonce) = Default::default();
+        }
+        self.own_index = own_index;
+        self.unlogged.clear();
     }
 }

@@ -38,6 +38,7 @@ use crate::chain::Chain;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::is_own_candidacy_slow;
 use crate::policy::CHECK_LEAD_TIME;
+use crate::reindexing::IndexMap;
 use crate::{DamageReport, Message, Recipient};
 
 pub(crate) struct SwitchPolicy {
@@ -301,6 +302,16 @@ impl SwitchPolicy {
         env.send(Recipient::All, Message::Match(signed.clone()));
         self.unconfirmed[env.config.own_index.as_usize()] = Some(signed);
         env.request_poll();
+    }
+
+    /// G4: drops the Matches, and keeps what is known of the own ledger and of continuing keys.
+    pub fn enter_next_set(&mut self, committee: &Committee, by_key: &IndexMap) {
+        let Self { observation, own_ledger, suspicions, .. } =
+            std::mem::replace(self, Self::new(committee));
+        (self.observation, self.own_ledger, self.suspicions) =
+            (observation, own_ledger, suspicions);
+        self.observation.reindex(by_key);
+        self.suspicions.reindex(by_key);
     }
 }
 

@@ -6,6 +6,7 @@ use kiravale_types::{ChainState, Committee, ValidatorIndex};
 
 use crate::dissemination::Environment;
 use crate::policy::MAX_OBSERVATION_WINDOW;
+use crate::reindexing::IndexMap;
 
 /// One late sample outweighs this many timely ones, so that 5% of samples may be late.
 const LATE_SAMPLE_WEIGHT: u32 = 19;
@@ -38,6 +39,7 @@ impl Observation {
             if delay > stall_timeout
                 || observation.lateness > MAX_LATENESS
                 || !env.peers.is_voting(peer)
+                || env.peers.get_successor(peer).is_some()
             {
                 *observation = ValidatorObservation::default();
             } else {
@@ -75,5 +77,9 @@ impl Observation {
     pub fn get_longest_remaining(&self, env: &Environment, committed: &ChainState) -> Duration {
         let validators = super::iter_unsuspended(committed);
         validators.map(|peer| self.get_remaining(env, committed, peer)).max().unwrap_or_default()
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        indexes.move_values(&mut self.0, ValidatorObservation::default);
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kiravale_types::{ChainState, Committee, Position, PositionRange, ValidatorIndex};
 
 use crate::DamageReport;
+use crate::reindexing::IndexMap;
 
 /// Only this many positions of a named range must be served. The validator's own re-read (S1) and
 /// the random challenges cover the rest.
@@ -91,6 +92,10 @@ impl Suspicions {
             [below, above]
         });
         suspicion.required_ranges = remainders.filter(|range| !range.is_empty()).collect();
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        indexes.move_values(&mut self.0, Suspicion::default);
     }
 }
 

@@ -11,7 +11,7 @@ use crate::instance::Context;
 use crate::policy::{
     BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
 };
-use crate::{FlowReport, Heartbeat, Message, Recipient, Record, StateRecord};
+use crate::{FlowReport, Heartbeat, Message, Phase, Recipient, Record, StateRecord};
 
 #[derive(Default)]
 pub(super) struct HeartbeatTimers {
@@ -101,7 +101,7 @@ impl Validator {
     }
 
     pub(super) fn send_heartbeat(&mut self, peer: ValidatorIndex) {
-        let Context { env, lanes, chain, voter, switch_policy, .. } = &mut self.context;
+        let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
         let target_height = self.catch_up.get_target_height();
@@ -131,8 +131,9 @@ impl Validator {
             epoch: summary.epoch,
             view: summary.view,
             height: chain.get_height(),
-            is_voting: voter.is_enabled(),
+            is_voting: self.recovery.get_phase() == Phase::Voting,
             can_seal: switch_policy.can_seal,
+            successor: env.peers.get_successor(env.config.own_index),
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
             quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,

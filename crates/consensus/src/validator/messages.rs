@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use kiravale_kernel::Verified;
 use kiravale_types::{
-    Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, VoteKind,
+    Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, ValidatorSet,
+    VoteKind,
 };
 
 use super::Validator;
@@ -48,6 +49,10 @@ impl Validator {
             Message::RecoveryQuery { nonce, log_identity } => {
                 if env.require_valid(from, log_identity.signer == from) {
                     self.witness.handle_query(env, nonce, log_identity);
+                    // D3: the answer cannot show the votes among these.
+                    self.early_input.remove_sender(
+                        &env.get_committee().get_validators()[from.as_usize()].validator.public_key,
+                    );
                 }
             }
             Message::DamageReport(report) => {
@@ -121,31 +126,26 @@ impl Validator {
     }
 
     /// F7: this validator is the relay if `from` is the owner, and otherwise a recipient.
-    pub(super) fn handle_relayed_batch(
+    /// `header` is verified, and `recipients` are those that it names.
+    pub(super) fn handle_assigned_batch(
         &mut self,
         from: ValidatorIndex,
         batch: &Batch,
         header: RelayHeader,
+        recipients: ValidatorSet,
     ) {
         let Context { env, chain, .. } = &mut self.context;
-        let (id, own_index) = (*batch.get_id(), env.config.own_index);
-        let relay = if from == id.owner { own_index } else { from };
-        let is_valid = (relay == own_index || header.recipients.contains(own_index))
-            && header.verify_assignment(env.get_committee(), id, relay);
-        if !env.require_valid(from, is_valid) {
-            return;
-        }
-        if relay == from {
+        if from != batch.get_id().owner {
             self.uplink.forwarding.record_received_copy(
                 env,
                 &chain.get_committed().cut,
-                relay,
+                from,
                 batch,
             );
             self.handle_batch(from, batch, true);
         } else if self.handle_batch(from, batch, false) {
             // A repeated batch, or one beyond the grant, would use the uplink at no cost to its owner.
-            self.uplink.forwarding.forward_batch(&mut self.context.env, batch, header);
+            self.uplink.forwarding.forward_batch(&mut self.context.env, batch, header, recipients);
         }
     }
 

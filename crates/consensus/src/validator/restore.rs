@@ -12,6 +12,7 @@ use crate::dissemination::lane::Lanes;
 use crate::evidence::{EvidencePool, VoteHistory};
 use crate::instance::Context;
 use crate::recovery::{LoggedStarts, Recovery, ReplayProgress, UNKNOWN_START_COUNTER, Witness};
+use crate::reindexing::Reindexing;
 use crate::switch_policy::SwitchPolicy;
 use crate::{Action, Config, Message, Now, Record, RecoveredState, StateRecord, own_votes};
 
@@ -61,6 +62,9 @@ impl Validator {
             replay: ReplayProgress::new(&context),
             retransmission: Retransmission::new(&committee),
             is_rotation_requested: false,
+            reindexing: committee.get_previous_set().map(|it| Reindexing::new(it, &committee)),
+            early_input: Default::default(),
+            stop_announced_at: None,
             context,
         };
         if replay.set_number != committee.get_number() {

@@ -137,8 +137,11 @@ impl Validator {
 
     fn send_head_above(&mut self, peer: ValidatorIndex, height: Height) {
         let Context { env, chain, .. } = &mut self.context;
-        if let Some(head) = chain.get_head().filter(|head| head.header.height > height) {
-            env.send(Recipient::One(peer), Message::Head(head.clone()));
+        // G5: a peer below the seal is in the previous set, and can verify no later head.
+        let seal = env.get_committee().get_opening_seal().map(|seal| &seal.head);
+        let mut heads = seal.into_iter().chain(chain.get_head());
+        if let Some(head) = heads.find(|head| head.header.height > height).cloned() {
+            env.send(Recipient::One(peer), Message::Head(head));
         }
     }
 

@@ -1,11 +1,11 @@
-//! Governance entries, and the part of a node that replaces its core when the validator set changes.
+//! Governance entries, and the part of a node that takes it into the next validator set.
 //!
 //! A follower has no process here: it copies certified blocks, as the real one does through the API.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Message};
+use kiravale_consensus::{Event, LinkEvent, Message};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, ValidatorKeys};
 use kiravale_types::{Addresses, ChainState, Committee, Request, SecretKey, ValidatorIndex};
 use rand::RngExt;
@@ -34,6 +34,11 @@ impl Cluster {
     /// Returns the number of the set in which `node` votes, unless it is down or follows.
     pub fn get_set_number(&self, node: NodeId) -> Option<u64> {
         Some(self.nodes[node].get_membership()?.set.get_number())
+    }
+
+    /// G5: sets whether nodes learn later sets from their peers.
+    pub fn set_discovery_enabled(&mut self, is_enabled: bool) {
+        self.is_discovery_enabled = is_enabled;
     }
 
     /// Returns the name of the member that runs `node`.
@@ -121,6 +126,7 @@ impl Cluster {
             if self.nodes[node].is_serving_api()
                 && self.world.scheduler.rng.random_bool(STEP_PROBABILITY)
             {
+                self.send_as_retired_keys(node);
                 self.run_membership_step(node)?;
             }
         }
@@ -129,6 +135,10 @@ impl Cluster {
 
     fn run_membership_step(&mut self, node: NodeId) -> Result<(), Violation> {
         let is_retired = self.get_chain_state(node).is_some_and(|state| state.is_set_retired);
+        // The core has yet to learn of a downloaded seal.
+        if is_retired && (!self.nodes[node].is_at_seal() || self.enter_next_set(node)) {
+            return Ok(());
+        }
         if let Some(number) = self.nodes[node].learned_set {
             if !is_retired && self.offer_seal(node) {
                 return Ok(());
@@ -149,7 +159,7 @@ impl Cluster {
         let peers: Vec<_> = self.iter_nodes().filter(is_reachable).collect();
         let Some(&peer) = peers.choose(&mut self.world.scheduler.rng) else { return Ok(()) };
         let known_number = self.nodes[peer].disk.set_number;
-        if known_number > self.nodes[node].disk.set_number {
+        if self.is_discovery_enabled && known_number > self.nodes[node].disk.set_number {
             *self.world.branch_counts.entry("set_learned_from_peer").or_default() += 1;
             self.nodes[node].learned_set = Some(known_number);
             return self.run_membership_step(node);
@@ -165,12 +175,34 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns whether `node` has entered the next set in memory. Only the links of new keys connect.
+    pub(super) fn enter_next_set(&mut self, node: NodeId) -> bool {
+        let state = &mut self.nodes[node];
+        if !(state.is_responsive() && state.is_at_seal() && state.enter_next_set(&mut self.world)) {
+            return false;
+        }
+        let number = state.disk.set_number as usize;
+        self.record_fault(|| format!("n{node} enters set {number}"));
+        let sets = [number - 1, number].map(|number| self.world.invariants.sets[number].clone());
+        let is_key_new = |member| sets[0].find_key(member) != sets[1].find_key(member);
+        let own_member = self.nodes[node].index;
+        for peer in self.iter_nodes() {
+            let member = self.nodes[peer].index;
+            if member != own_member && (is_key_new(own_member) || is_key_new(member)) {
+                self.world.network.schedule_reconnect(node, peer, &mut self.world.scheduler);
+            }
+        }
+        true
+    }
+
     /// Gives the core of `node` the seal of its set, unless it has no core or lacks the seal's data.
     fn offer_seal(&mut self, node: NodeId) -> bool {
         let Some(membership) = self.nodes[node].get_membership() else { return false };
         let changes = self.get_newest_set().get_changes_after(membership.set.get_number());
         let missing_height = self.get_status(node).and_then(|status| status.missing_height);
-        let event = Event::Message(membership.own_index, Message::Head(changes[0].head.clone()));
+        let (set, seal) = (&membership.set, Message::Head(changes[0].head.clone()));
+        let own_key = set.find_key(self.nodes[node].index).expect("`node` is in its set");
+        let event = Event::Link(own_key, LinkEvent::Message(set.get_number(), seal));
         missing_height < Some(changes[0].head.header.height)
             && self.nodes[node].push_event(event, &mut self.world)
     }

@@ -3,6 +3,7 @@
 mod faults;
 mod membership;
 mod reads;
+mod retired_keys;
 mod scripting;
 mod tampering;
 
@@ -10,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Phase, Status};
+use kiravale_consensus::{Event, LinkEvent, Phase, Status};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     ChainState, Header, Height, Mode, Position, Request, RequestKey, ValidatorIndex,
@@ -37,6 +38,8 @@ pub struct Cluster {
     clients: Clients,
     /// The certifiable height at the last check of a linearizable read.
     read_height: Height,
+    /// G5: whether nodes learn later sets from their peers.
+    is_discovery_enabled: bool,
 }
 
 impl Cluster {
@@ -50,6 +53,7 @@ impl Cluster {
             world,
             nodes: Vec::new(),
             read_height: Height(0),
+            is_discovery_enabled: true,
         };
         for index in cluster.world.consortium.committee.iter_validators() {
             cluster.add_node(index, Disk::new_initialized());
@@ -267,7 +271,12 @@ impl Cluster {
                 let blocks = self.download_blocks(node, &sources);
                 self.nodes[node].finish_download(blocks, &mut self.world);
             }
-            Task::Run(node, _, job) => self.nodes[node].run_job(job, &mut self.world)?,
+            Task::Run(node, _, job) => {
+                self.nodes[node].run_job(job, &mut self.world)?;
+                if self.world.settings.enters_sets_at_once {
+                    self.enter_next_set(node);
+                }
+            }
             Task::PollClients => {
                 self.clients.poll(&mut self.nodes, &mut self.world);
                 self.run_challenges();
@@ -283,16 +292,22 @@ impl Cluster {
         &mut self,
         Packet { source, destination, set_number, route, payload }: Packet,
     ) {
-        let membership = self.nodes[destination].get_membership();
-        let set = membership.map(|it| &it.set).filter(|set| set.get_number() == set_number);
-        let Some(sender) = set.and_then(|set| set.find_index(self.nodes[source].index)) else {
+        let set = &self.world.invariants.sets[set_number as usize];
+        let Some(sender) = set.find_key(self.nodes[source].index) else { return };
+        let Node { index: receiver, .. } = self.nodes[destination];
+        // A validator closes the links of its own retired key.
+        if self.nodes[destination].get_membership().is_none_or(|it| {
+            it.set.get_number() > set_number && it.set.find_key(receiver) != set.find_key(receiver)
+        }) {
             return;
+        }
+        let input = match Rc::unwrap_or_clone(payload) {
+            Payload::Message(message) => {
+                LinkEvent::Message(message.get_set_number(&set.committee), message)
+            }
+            Payload::Batch(batch) => LinkEvent::Batch(batch, route),
         };
-        let event = match Rc::unwrap_or_clone(payload) {
-            Payload::Message(message) => Event::Message(sender, message),
-            Payload::Batch(batch) => route.build_event(sender, batch),
-        };
-        self.nodes[destination].push_event(event, &mut self.world);
+        self.nodes[destination].push_event(Event::Link(sender, input), &mut self.world);
     }
 
     /// A link that is still down reconnects when its fault ends or its destination starts.
@@ -317,9 +332,9 @@ impl Cluster {
         let block_count = self.nodes[node].disk.get_blocks().len();
         let set = &self.nodes[node].get_membership().expect("a process runs the job").set;
         let World { network, invariants, scheduler, .. } = &mut self.world;
-        let candidates = sources.iter().flat_map(|&peer| {
-            self.nodes.iter().filter(move |node| node.index == set.get_member(peer))
-        });
+        let candidates = sources
+            .iter()
+            .flat_map(|&peer| self.nodes.iter().filter(move |node| node.index == peer));
         for source in candidates {
             let blocks = source.disk.get_blocks().get(block_count..).unwrap_or_default();
             let is_served = source.is_responsive()

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_types::{BatchId, Digest, Height, Vote, VoteKind};
+use kiravale_types::{Digest, Height, Vote, VoteKind};
 
 use super::{BlockTree, Violation};
 use crate::trace::{describe_batch, describe_vote, shorten};
@@ -28,13 +28,14 @@ pub(crate) struct DurableState<'a> {
 enum Item {
     Vote(Vote),
     Block(Digest),
-    Batch(BatchId),
+    /// The digest covers the owner's member id and signature, and outlasts a shift of indexes.
+    Batch(Digest),
 }
 
 impl LogIndex {
     pub(crate) fn insert_record(&mut self, record: &Record) {
         self.0.extend(match record {
-            Record::Batch(batch) => Some(Item::Batch(*batch.get_id())),
+            Record::Batch(batch) => Some(Item::Batch(batch.get_id().digest)),
             Record::State(StateRecord::Block(block)) => {
                 Some(Item::Block(block.header.compute_hash()))
             }
@@ -98,7 +99,7 @@ impl DurableState<'_> {
         for (hash, block) in unsynced_blocks {
             require(Item::Block(hash), &|| format!("block {}", shorten(&hash)))?;
             for id in &block.batches {
-                require(Item::Batch(*id), &|| describe_batch(id))?;
+                require(Item::Batch(id.digest), &|| describe_batch(id))?;
             }
         }
         Ok(())

@@ -13,8 +13,8 @@ use kiravale_consensus::{Message, TermLength};
 use kiravale_ledger::LedgerBlock;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    BatchId, CertifiedHead, ChainState, CommitCertificate, Committee, Entry, Epoch, Header, Height,
-    Position, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
+    Batch, BatchId, CertifiedHead, ChainState, CommitCertificate, Committee, Entry, Epoch, Header,
+    Height, Position, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 pub(crate) use self::chain::BlockTree;
@@ -122,13 +122,16 @@ impl Invariants {
     pub(crate) fn check_batch(
         &mut self,
         Membership { set, own_index }: &Membership,
-        id: &BatchId,
+        batch: &Batch,
     ) -> Result<(), Violation> {
-        let sender = set.get_member(*own_index);
-        if id.owner != *own_index || self.faulty.contains(sender) {
+        let (sender, id) = (set.get_member(*own_index), batch.get_id());
+        // An answer to a peer of the previous set still has an id of that set.
+        let owner = batch.bind_to_set(&set.committee).map(|batch| batch.get_id().owner);
+        if owner != Some(*own_index) || self.faulty.contains(sender) {
             return Ok(());
         }
-        self.signatures.insert_batch(&BatchId { owner: sender, ..*id })
+        let key = set.find_key(sender).expect("`sender` is in `set`");
+        self.signatures.insert_batch(key, &BatchId { owner: sender, ..*id })
     }
 
     /// Checks a head that a validator commits, and may therefore put in certificates for clients.

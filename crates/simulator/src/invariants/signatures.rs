@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use kiravale_types::{BatchId, Digest, Epoch, Incarnation, Signed, ValidatorIndex, Vote, VoteKind};
+use kiravale_types::{
+    BatchId, Digest, Epoch, Incarnation, PublicKey, Signed, ValidatorIndex, Vote, VoteKind,
+};
 
 use super::Violation;
 use crate::trace::{describe_batch, describe_vote};
@@ -11,7 +13,7 @@ use crate::trace::{describe_batch, describe_vote};
 #[derive(Default)]
 pub(super) struct SignatureLog {
     votes: HashMap<(ValidatorIndex, VoteKind, Epoch, u64), Digest>,
-    batches: HashMap<(ValidatorIndex, Incarnation, u64), Digest>,
+    batches: HashMap<(PublicKey, Incarnation, u64), Digest>,
 }
 
 impl SignatureLog {
@@ -41,8 +43,8 @@ impl SignatureLog {
         });
     }
 
-    pub(super) fn insert_batch(&mut self, id: &BatchId) -> Result<(), Violation> {
-        match self.batches.insert((id.owner, id.incarnation, id.sequence), id.digest) {
+    pub(super) fn insert_batch(&mut self, key: PublicKey, id: &BatchId) -> Result<(), Violation> {
+        match self.batches.insert((key, id.incarnation, id.sequence), id.digest) {
             Some(digest) if digest != id.digest => Err(Violation::Equivocation {
                 signer: id.owner,
                 first: describe_batch(&BatchId { digest, ..*id }),

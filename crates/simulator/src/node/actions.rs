@@ -111,7 +111,7 @@ impl Node {
                     self.behavior.is_some() || !matches!(message, Message::Vote(_));
                 invariants.check_message(membership, message, &durable)
             }
-            Action::SendBatch(_, batch, ..) => invariants.check_batch(membership, batch.get_id()),
+            Action::SendBatch(_, batch, ..) => invariants.check_batch(membership, batch),
             Action::Commit(head) => invariants.check_commit(membership, head, &durable),
             Action::Log(Record::State(StateRecord::StateLost))
                 if !self.is_state_lost && !invariants.faulty.contains(self.index) =>
@@ -169,7 +169,8 @@ impl Node {
             Action::CatchUp { sources, .. } => {
                 if !std::mem::replace(&mut process.is_downloading, true) {
                     let latency = 4 * world.settings.max_link_delay;
-                    process.schedule_job(latency, Job::Download(sources), world);
+                    let members = sources.iter().map(|&it| process.membership.set.get_member(it));
+                    process.schedule_job(latency, Job::Download(members.collect()), world);
                 }
             }
             Action::CheckLedger { .. } => {

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 pub use self::disk::Disk;
 pub(crate) use self::disk::StoredBlock;
-use self::ledger::LedgerOperation;
+use self::ledger::{Ledger, LedgerOperation};
 use self::process::Process;
 use crate::validator_sets::Membership;
 use crate::world::{BranchCounts, World, add_branch_counts};
@@ -54,7 +54,7 @@ pub(crate) enum Job {
     RunLedgerOperation,
     SyncLedger,
     Report(Box<Event>),
-    /// Downloads blocks from the first of these peers that serves any (D5).
+    /// Downloads blocks from the first of these members that serves any (D5).
     Download(Vec<ValidatorIndex>),
 }
 
@@ -111,6 +111,34 @@ impl Node {
         self.process = Process::start(self, wall, world)?.map(Box::new);
         self.set_behavior(self.behavior.clone(), world);
         Ok(())
+    }
+
+    /// G4: takes the process into the set that its ledger's last block opens, and returns whether it did.
+    pub(crate) fn enter_next_set(&mut self, world: &mut World) -> bool {
+        let Some(mut process) = self.process.take() else { return false };
+        let set = world.invariants.sets[self.disk.set_number as usize].clone();
+        let (keys, now) =
+            (&world.validator_keys[self.index.as_usize()], self.read_clocks(&process, world));
+        let has_entered = process.enter_set(set, keys, now);
+        if has_entered {
+            process.ledger = Ledger::open(&process.membership.set, &self.disk);
+            self.learned_set = None;
+            process.request_poll(world);
+        }
+        self.process = Some(process);
+        has_entered
+    }
+
+    /// Returns whether the core has committed a seal of a set change, and the ledger has synced it.
+    pub(crate) fn is_at_seal(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| {
+            let state = process.ledger.get_chain_state();
+            state.is_set_retired && process.validator.get_status().height == state.header.height
+        })
+    }
+
+    pub(crate) fn is_ready_to_stop(&self) -> bool {
+        self.process.as_ref().is_none_or(|process| process.validator.is_ready_to_stop())
     }
 
     /// Ends the process. Its queued log writes are interrupted at a random file operation.

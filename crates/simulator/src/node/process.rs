@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiravale_consensus::{Action, Adversary, Config, Event, Now, RecoveredState, Validator};
-use kiravale_types::{Height, Timestamp};
+use kiravale_types::{Height, SecretKey, Timestamp};
 use rand::RngExt;
 
 use super::ledger::{Ledger, LedgerOperation};
@@ -13,7 +13,7 @@ use super::{Disk, Job, Node};
 use crate::invariants::SeenOffenses;
 use crate::scheduler::Task;
 use crate::trace::describe_event;
-use crate::validator_sets::Membership;
+use crate::validator_sets::{MemberSet, Membership};
 use crate::world::World;
 use crate::{NodeId, Violation};
 
@@ -118,6 +118,21 @@ impl Process {
         }))
     }
 
+    /// G4: returns whether the core has entered `set`, for which its member has `keys`.
+    pub(super) fn enter_set(&mut self, set: MemberSet, keys: &[SecretKey], now: Now) -> bool {
+        let key =
+            keys.iter().find(|key| set.committee.find_validator(&key.get_public_key()).is_some());
+        if !key.is_some_and(|key| {
+            self.validator.enter_next_set(set.committee.clone(), key.clone().into(), now)
+        }) {
+            return false;
+        }
+        self.adversary.enter_next_set(self.validator.get_config());
+        self.membership = Membership { set, own_index: self.validator.get_config().own_index };
+        self.seen_offenses = SeenOffenses::default();
+        true
+    }
+
     pub(super) fn push_event(&mut self, event: Event, world: &mut World) {
         self.events.push(event);
         if !self.is_poll_requested {
@@ -144,6 +159,7 @@ impl Process {
         }
         self.is_poll_requested = false;
         for event in self.events.drain(..) {
+            let event = self.validator.resolve_event(event);
             world.record(Some(self.node), || describe_event(&event));
             let set = &self.membership.set;
             self.seen_offenses.record_event(

@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::set_changes::FIRST_SET_CHANGE_SEED;
+pub use self::set_changes::{FIRST_MAINTENANCE_SEED, FIRST_SET_CHANGE_SEED};
 use crate::{Cluster, Disk, NodeId, Settings, Violation};
 
 /// The promise for a stable network with at most f faults.

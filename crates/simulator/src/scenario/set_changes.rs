@@ -11,6 +11,8 @@ use crate::{Cluster, NodeId, Violation};
 
 /// Seeds from this one on run [`Scenario::run_with_set_changes`].
 pub const FIRST_SET_CHANGE_SEED: u64 = 1 << 32;
+/// Seeds from this one on also make planned stops, and enter each set without a delay.
+pub const FIRST_MAINTENANCE_SEED: u64 = 2 << 32;
 /// Faults may leave no quorum, so a proposal need not pass within this time.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// Covers a catch-up across several sets, a Rejoin and a Match.
@@ -22,6 +24,9 @@ impl Scenario<'_> {
     pub(super) fn run_with_set_changes(&mut self) -> Result<Duration, Violation> {
         let request_rate = self.choose(&[0.5, 4.0, 15.0]);
         self.cluster.set_request_rate(request_rate);
+        let settings = &mut self.cluster.world.settings;
+        let has_planned_stops = settings.seed >= FIRST_MAINTENANCE_SEED;
+        settings.enters_sets_at_once = has_planned_stops;
         let fault_limit = self.cluster.get_newest_set().get_fault_limit();
         let mut removable_count = self.get_validator_count() - (3 * fault_limit + 1);
         for _ in 0..self.rng.random_range(1..=3) {
@@ -35,9 +40,15 @@ impl Scenario<'_> {
             if self.rng.random_bool(0.4) {
                 self.inject_fault()?;
             }
+            if has_planned_stops {
+                self.restart_gracefully()?;
+            }
             let action = self.draw_action(&mut removable_count)?;
             let nodes: Vec<_> = self.cluster.iter_nodes().collect();
             self.cluster.pass_action(action, &nodes, PROPOSAL_TIMEOUT)?;
+            if has_planned_stops {
+                self.restart_gracefully()?;
+            }
             for _ in 0..self.rng.random_range(0..=3) {
                 self.wait_for_next_fault()?;
                 self.inject_fault()?;
@@ -49,6 +60,17 @@ impl Scenario<'_> {
             }
         }
         self.require_convergence()
+    }
+
+    /// A4: stops and starts up to two nodes in turn.
+    fn restart_gracefully(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.rng.random_range(0..=2) {
+            let (node, outage) = (self.choose_node(), self.draw_duration(1000));
+            self.cluster.stop_node(node)?;
+            self.cluster.run_for(outage)?;
+            self.cluster.start_node(node)?;
+        }
+        Ok(())
     }
 
     fn draw_action(&mut self, removable_count: &mut usize) -> Result<GovernanceAction, Violation> {

@@ -74,6 +74,7 @@ fn faulty_owner_cannot_fill_the_uplink_of_a_relay() {
         for _ in 0..3000 {
             batch = sign_batch(script, z, Some(&batch), std::slice::from_ref(&request));
             let assignment = RelayAssignment {
+                set_number: 0,
                 batch: *batch.get_id(),
                 relay: ValidatorIndex(relay as u16),
                 recipients,

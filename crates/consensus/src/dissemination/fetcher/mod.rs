@@ -14,6 +14,7 @@ use crate::policy::{
     CATCH_UP_FETCH_DELAY, FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY,
     MAX_FETCH_DELAY_FACTOR,
 };
+use crate::reindexing::IndexMap;
 use crate::{Config, FetchItem};
 
 /// The most items in one fetch message.
@@ -229,6 +230,22 @@ impl Fetcher {
     fn remove_chain(&mut self, id: BatchId) -> Option<(FetchItem, Fetch)> {
         let items = FetchItem::Chain(id, 0)..=FetchItem::Chain(id, u8::MAX);
         self.fetches.extract_if(items, |_, _| true).next()
+    }
+
+    /// G4: keeps the fetches of announced batches. The others serve proposals of the old set.
+    pub fn enter_next_set(&mut self, config: &Config, indexes: &IndexMap) {
+        let previous =
+            std::mem::replace(self, Self { deadline: self.deadline, ..Self::new(config) });
+        for (item, mut fetch) in previous.fetches {
+            if let FetchItem::Batch(id) = item
+                && let Some(id) = indexes.map_batch_id(id)
+            {
+                for set in [&mut fetch.holders, &mut fetch.asked, &mut fetch.awaited] {
+                    *set = indexes.map_set(*set);
+                }
+                self.fetches.insert(FetchItem::Batch(id), fetch);
+            }
+        }
     }
 }
 

@@ -152,6 +152,14 @@ impl BacklogMeter {
             Job::Sync(_) => &mut self.syncs,
         }
     }
+
+    /// Iterates over the batches whose verification the driver has not reported.
+    pub fn iter_verifications(&self) -> impl Iterator<Item = BatchId> {
+        self.verifications.0.iter().filter_map(|&(job, _)| match job {
+            Job::Verification(id) => Some(id),
+            _ => None,
+        })
+    }
 }
 
 impl JobQueue {

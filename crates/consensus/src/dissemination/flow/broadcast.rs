@@ -13,6 +13,7 @@ use crate::policy::{
     COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT, MIN_RELAYED_SLACK, RELAY_BURST,
     RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, ROUTE_LIFETIME,
 };
+use crate::reindexing::IndexMap;
 use crate::{Action, Heartbeat, Recipient};
 
 pub(crate) struct Broadcast {
@@ -164,6 +165,7 @@ impl Broadcast {
         let get_queue_delay = |relay: ValidatorIndex, member_count: usize| {
             // A batch that goes to a stopped relay delays its block, so this is stricter than silence.
             let is_responsive = peers.get_healthy().contains(relay)
+                && !peers.is_leaving(relay)
                 && now < peers.get_heard_at(relay) + env.config.parameters.silence_timeout / 2;
             let mut quota = self.relay_quotas[relay.as_usize()].clone();
             // A relay sends at the speed of its link, which is several times its quota.
@@ -175,6 +177,15 @@ impl Broadcast {
         let copy_count = copy_count - groups.len();
         groups.extend(select_groups(recipients, copy_count, get_detour, get_queue_delay));
         groups
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        indexes.move_values(&mut self.relay_quotas, || TokenBucket::new(0, RELAY_BURST));
+        self.deliveries.clear();
+        let penalties = self.penalties.iter().filter_map(|(&(relay, member), &until)| {
+            Some(((indexes.map_index(relay)?, indexes.map_index(member)?), until))
+        });
+        self.penalties = penalties.collect();
     }
 }
 

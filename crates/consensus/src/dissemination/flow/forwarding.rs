@@ -14,6 +14,7 @@ use crate::policy::{
     WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
+use crate::reindexing::IndexMap;
 use crate::{Action, Config, Recipient, RelayHeader, Route};
 
 pub(crate) struct Forwarding {
@@ -53,7 +54,8 @@ pub(crate) fn sign_route(
     if recipients.is_empty() {
         return Route::Direct;
     }
-    let assignment = RelayAssignment { batch, relay, recipients };
+    let set_number = config.committee.get_number();
+    let assignment = RelayAssignment { set_number, batch, relay, recipients };
     Route::Relay(RelayHeader::sign_assignment(assignment, &config.committee, &config.key))
 }
 
@@ -140,9 +142,15 @@ impl Forwarding {
         }
     }
 
-    /// Sends `batch` to the recipients of `header` that accept its lane, the most urgent first, unless its
+    /// Sends `batch` to those of `recipients` that accept its lane, the most urgent first, unless its
     /// owner's quota is used up or the uplink has a backlog.
-    pub fn forward_batch(&mut self, env: &mut Environment, batch: &Batch, header: RelayHeader) {
+    pub fn forward_batch(
+        &mut self,
+        env: &mut Environment,
+        batch: &Batch,
+        header: RelayHeader,
+        recipients: ValidatorSet,
+    ) {
         // The quotas leave no room for the answers to fetches, which an owner can cause too.
         if env.backlog.reported.uplink > MAX_RELAY_BACKLOG {
             return env.count_branch("relay_backlog_exceeded");
@@ -150,7 +158,7 @@ impl Forwarding {
         let is_recipient = |&peer: &ValidatorIndex| {
             // A peer whose downlink is full may be silent, and its last refusal still applies.
             let report = env.peers.get_heartbeat(peer).map(|heartbeat| &heartbeat.flow);
-            header.recipients.contains(peer)
+            recipients.contains(peer)
                 && peer != env.config.own_index
                 && report.is_none_or(|it| !it.refused_lanes.contains(batch.get_id().owner))
         };
@@ -182,6 +190,13 @@ impl Forwarding {
             || self.small_batch_rates[owner.as_usize()].try_take_tokens(1, now))
             && self.quotas[owner.as_usize()].bucket.try_take_tokens(byte_count, now)
             && self.total.bucket.try_take_tokens(byte_count, now)
+    }
+
+    /// G4: keeps the quotas, which the owners go on using.
+    pub fn enter_next_set(&mut self, committee: &Committee, indexes: &IndexMap) {
+        let Self { mut quotas, total, .. } = std::mem::replace(self, Self::new(committee));
+        indexes.move_values(&mut quotas, || self.total.clone());
+        (self.quotas, self.total) = (quotas, total);
     }
 }
 

@@ -18,6 +18,7 @@ use crate::policy::{
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
     RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
+use crate::reindexing::IndexMap;
 
 pub(crate) struct Grants {
     /// The total rate of all lanes that this validator can process.
@@ -217,6 +218,12 @@ impl Grants {
         self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
         self.received_duration /= 2;
         rates
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        indexes.move_values(&mut self.received_costs, || 0);
+        indexes.move_values(&mut self.unmet_bytes, || 0.0);
+        indexes.move_values(&mut self.lane_rates, || 0);
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kiravale_types::{BatchId, ValidatorSet};
 
 use crate::dissemination::Environment;
+use crate::reindexing::IndexMap;
 use crate::{Announcement, FlowReport, Message, Recipient};
 
 const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
@@ -63,6 +64,12 @@ impl Announcer {
 
     pub fn count_items(&self) -> usize {
         self.broadcasts.len() + self.receipts.len() + self.statements.len()
+    }
+
+    pub fn reindex(&mut self, indexes: &IndexMap) {
+        for ids in [&mut self.broadcasts, &mut self.receipts, &mut self.statements] {
+            *ids = ids.iter().filter_map(|&id| indexes.map_batch_id(id)).collect();
+        }
     }
 }
 

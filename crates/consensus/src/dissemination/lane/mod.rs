@@ -10,10 +10,11 @@ mod fetching;
 mod ordering;
 mod own_lane;
 mod send_window;
+mod set_change;
 mod slots;
 mod verification;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
@@ -46,6 +47,8 @@ pub(crate) struct Lanes {
     overdue_batches: VecDeque<BatchId>,
     /// The request count of each of those that the driver is verifying.
     overdue_jobs: BTreeMap<BatchId, usize>,
+    /// The running verifications whose ids are of an earlier set, and name another key in this one.
+    stale_jobs: BTreeSet<BatchId>,
     /// A batch is announced to these alone, because the votes for a block show who holds its batches.
     proposers: ValidatorSet,
     /// The sequencer or leader verifies and fetches every batch at once, because all others wait
@@ -79,6 +82,7 @@ impl Lanes {
             reannounce_at: Duration::ZERO,
             overdue_batches: VecDeque::new(),
             overdue_jobs: BTreeMap::new(),
+            stale_jobs: BTreeSet::new(),
             proposers: ValidatorSet::default(),
             leader: None,
             designated_until: Duration::ZERO,

@@ -8,14 +8,15 @@ use kiravale_types::{
     Batch, BatchHeader, BatchId, ChainState, Digest, Incarnation, Request, TokenBucket,
 };
 
-use super::get_window_bytes;
 use super::send_window::SendWindow;
+use super::{Lanes, get_window_bytes};
 use crate::dissemination::Environment;
 use crate::dissemination::flow::{compute_batch_cost, compute_cost};
 use crate::policy::{
     BATCH_SEND_DURATION, EMPTY_BATCH_INTERVAL, MIN_FULL_BATCH_BYTES, QUEUE_DURATION, SEND_BURST,
     WINDOW_BATCH_COUNT,
 };
+use crate::reindexing::IndexMap;
 use crate::{Action, RefusalReason};
 
 pub(crate) struct OwnLane {
@@ -67,8 +68,13 @@ impl OwnLane {
         self.incarnation
     }
 
+    /// Returns whether every admitted request is in a committed batch.
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.sent_bytes == 0
+    }
+
     pub fn get_refusal(&self, env: &Environment) -> Option<RefusalReason> {
-        if self.incarnation.is_none() {
+        if self.incarnation.is_none() || env.is_stopping {
             Some(RefusalReason::NotReady)
         } else if !env.peers.has_quorum() {
             Some(RefusalReason::NoQuorum)
@@ -209,6 +215,24 @@ impl OwnLane {
         self.sent_bytes += request_bytes;
         self.uncommitted.push_back((*batch.get_id(), request_bytes));
         batch
+    }
+
+    /// G4: continues the lane, or under a new key starts it with the requests of its uncommitted
+    /// batches. `env` is in the next set, and `lanes` is not yet.
+    pub fn enter_next_set(&mut self, env: &mut Environment, lanes: &Lanes, by_key: &IndexMap) {
+        let own_index = env.config.own_index;
+        if by_key.find_previous_index(own_index).is_some() {
+            self.last_batch.iter_mut().for_each(|id| id.owner = own_index);
+            self.uncommitted.iter_mut().for_each(|(id, _)| id.owner = own_index);
+            return self.send_window.reindex(own_index, by_key);
+        }
+        for batch in self.uncommitted.drain(..).rev().filter_map(|(id, _)| lanes.get_batch(&id)) {
+            env.count_branch("batch_signed_again");
+            batch.get_requests().iter().rev().for_each(|it| self.queue.push_front(it.clone()));
+        }
+        self.queued_bytes = self.queue.iter().map(|request| request.as_bytes().len()).sum();
+        (self.last_batch, self.sent_bytes, self.send_window) = (None, 0, SendWindow::new(env));
+        self.incarnation.iter_mut().for_each(|incarnation| incarnation.rejoin_position = None);
     }
 }
 

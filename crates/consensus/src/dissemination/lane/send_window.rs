@@ -14,6 +14,7 @@ use crate::dissemination::peers::compute_median;
 use crate::policy::{
     MIN_SEND_WINDOW_BYTES, NORMAL_LANE_DELAY, SEND_WINDOW_BACKLOG, SEND_WINDOW_FACTORS,
 };
+use crate::reindexing::IndexMap;
 
 pub(crate) struct SendWindow {
     /// The uncommitted batches, oldest first.
@@ -76,6 +77,11 @@ impl SendWindow {
         self.sent_cost += cost as u64;
     }
 
+    /// Iterates over the uncommitted batches that were sent at or after `time`.
+    pub fn iter_sent_since(&self, time: Duration) -> impl Iterator<Item = &BatchId> {
+        self.batches.iter().filter(move |batch| batch.sent_at >= time).map(|batch| &batch.id)
+    }
+
     pub fn handle_commit(&mut self, cut: &Cut) {
         while self.batches.pop_front_if(|batch| !cut.is_below(&batch.id)).is_some() {}
         let committed_cost = self.batches.front().map_or(self.sent_cost, |batch| batch.offset);
@@ -135,5 +141,10 @@ impl SendWindow {
 
     fn get_unacknowledged_cost(&self) -> f64 {
         (self.sent_cost - self.acknowledged_cost) as f64
+    }
+
+    pub fn reindex(&mut self, own_index: ValidatorIndex, indexes: &IndexMap) {
+        self.batches.iter_mut().for_each(|batch| batch.id.owner = own_index);
+        indexes.move_values(&mut self.acknowledgements, Acknowledgement::default);
     }
 }

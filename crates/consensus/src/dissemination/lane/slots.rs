@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_types::limits::MAX_BATCH_BYTES;
-use kiravale_types::{Batch, BatchId, TokenBucket, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Batch, BatchId, Committee, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use super::get_window_bytes;
 use crate::Config;
@@ -13,6 +13,7 @@ use crate::dissemination::flow::compute_batch_cost;
 use crate::policy::{
     EVICTION_AGE, MAX_CHAIN_LENGTH, MISSING_BATCH_LIFETIME, RECEIVE_BURST, WINDOW_BATCH_COUNT,
 };
+use crate::reindexing::IndexMap;
 
 /// The most missing batches of a lane that f + 1 peers together can be the first to announce. That many
 /// honest peers hold an available batch, and every selection of a tip visits the ids that the others invent.
@@ -322,5 +323,52 @@ impl Lane {
     fn is_below_windows(&self, window_count: f64) -> bool {
         (self.held_bytes as f64) < window_count * self.window_bytes as f64
             && (self.held_count as f64) < window_count * WINDOW_BATCH_COUNT as f64
+    }
+
+    /// G4: makes this the lane of `owner` in the set of `env`. It returns the held batches whose validity
+    /// rested on a retired key's statement, or on a running verification under another id.
+    pub fn enter_next_set(
+        &mut self,
+        env: &Environment,
+        (previous, by_key): (&Committee, &IndexMap),
+        owner: ValidatorIndex,
+    ) -> Vec<BatchId> {
+        let Self { slots, rate, fetched_until, .. } =
+            std::mem::replace(self, Self::new(&env.config));
+        (self.rate, self.fetched_until, self.has_changed) = (rate, fetched_until, true);
+        let mut unverified_ids = Vec::new();
+        for (previous_id, mut slot) in slots {
+            let id = BatchId { owner, ..previous_id };
+            (slot.holders, slot.verifiers) =
+                (by_key.map_set(slot.holders), by_key.map_set(slot.verifiers));
+            slot.announcer = slot.announcer.and_then(|announcer| by_key.map_index(announcer));
+            let is_unverified = match slot.validity {
+                Validity::Verifying => id != previous_id,
+                Validity::Valid => {
+                    !slot.is_verified_locally
+                        && slot.verifiers.len() < env.get_committee().get_weak_quorum()
+                }
+                Validity::Unknown => false,
+                Validity::Invalid => continue,
+            };
+            if let Some(batch) = slot.batch.take() {
+                let Some(batch) = batch.carry_to_set(previous, env.get_committee()) else {
+                    continue;
+                };
+                self.held_count += 1;
+                self.held_bytes += batch.as_bytes().len();
+                (slot.batch, slot.is_ordered) = (Some(batch), false);
+                slot.insert_holder(env, env.config.own_index);
+                unverified_ids.extend(is_unverified.then_some(id));
+            }
+            if is_unverified {
+                slot.validity = Validity::Unknown;
+            }
+            if let Some(announcer) = slot.announcer {
+                self.missing_counts[announcer.as_usize()] += 1;
+            }
+            self.slots.insert(id, slot);
+        }
+        unverified_ids
     }
 }

@@ -49,7 +49,9 @@ impl Lanes {
     }
 
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
-        if let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id) {
+        if !self.stale_jobs.contains(id)
+            && let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id)
+        {
             env.backlog.start_job(Job::Verification(*id), env.get_time());
             env.push_action(Action::VerifyBatch { batch, is_urgent });
         }

@@ -13,6 +13,7 @@ pub(crate) use self::round_trips::{compute_median, select_lowest};
 pub(crate) use self::slowness::{is_own_candidacy_slow, is_peer_slow, is_round_trip_slow};
 pub(crate) use self::timing::Timing;
 use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
+use crate::reindexing::Reindexing;
 use crate::{Config, FlowReport, Heartbeat, Parameters};
 
 pub(crate) struct Peers {
@@ -26,6 +27,8 @@ pub(crate) struct Peers {
     alive: ValidatorSet,
     /// Alive, voting, neither lagging nor faulty. Includes this validator.
     healthy: ValidatorSet,
+    /// The validators whose keys the due set change retires.
+    retiring: ValidatorSet,
     /// Since when a quorum has been alive.
     quorum_since: Option<Duration>,
     /// When [`Heartbeat::is_download_only`] last held for this validator.
@@ -47,6 +50,8 @@ struct Peer {
     voted_height: Height,
     round_trips: RoundTrips,
     faulty_until: Duration,
+    /// [`Heartbeat::successor`] of its last heartbeat as a voter, so it lasts through its restart.
+    successor: Option<ValidatorIndex>,
 }
 
 impl Peers {
@@ -63,6 +68,7 @@ impl Peers {
             refreshed_at: now,
             alive: only_self,
             healthy: only_self,
+            retiring: ValidatorSet::default(),
             quorum_since: None,
             download_only_at: None,
         }
@@ -105,7 +111,11 @@ impl Peers {
         lag: Duration,
         now: Duration,
     ) {
+        let successor = heartbeat.successor.filter(|it| it.as_usize() < self.peers.len());
         let peer = &mut self.peers[from.as_usize()];
+        if heartbeat.is_voting {
+            peer.successor = successor;
+        }
         let previous = peer.heartbeat.replace((heartbeat, now));
         if previous.is_none_or(|(previous, _)| previous.height < heartbeat.height) {
             peer.advanced_at = now;
@@ -311,6 +321,57 @@ impl Peers {
     /// Returns the larger of the lag and the silence of `peer`, which S2 limits.
     pub fn get_delay(&self, peer: ValidatorIndex) -> Duration {
         self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_heard_at(peer)))
+    }
+
+    /// A4: returns the validator that leads instead of `peer`, if that has announced a planned stop.
+    pub fn get_successor(&self, peer: ValidatorIndex) -> Option<ValidatorIndex> {
+        self.peers[peer.as_usize()].successor
+    }
+
+    /// A4: iterates over `leader` and its chain of successors. Faulty peers can make that a cycle.
+    pub fn iter_succession(&self, leader: ValidatorIndex) -> impl Iterator<Item = ValidatorIndex> {
+        std::iter::successors(Some(leader), |&it| self.get_successor(it)).take(self.peers.len())
+    }
+
+    pub fn set_own_successor(&mut self, successor: Option<ValidatorIndex>) {
+        self.peers[self.own_index.as_usize()].successor = successor;
+    }
+
+    pub fn set_retiring(&mut self, retiring: ValidatorSet) {
+        self.retiring = retiring;
+    }
+
+    /// Returns whether the due set change retires the key of `peer` or of this validator.
+    pub fn is_link_retiring(&self, peer: ValidatorIndex) -> bool {
+        self.retiring.contains(peer) || self.retiring.contains(self.own_index)
+    }
+
+    /// Returns whether the links of `peer` are about to close, by a planned stop or at a due seal.
+    pub fn is_leaving(&self, peer: ValidatorIndex) -> bool {
+        self.retiring.contains(peer) || self.get_successor(peer).is_some()
+    }
+
+    /// G4: of a retired key, only this validator's own measurements of its member's link stay.
+    pub fn enter_next_set(
+        &mut self,
+        config: &Config,
+        Reindexing { by_key, by_member }: &Reindexing,
+    ) {
+        for (index, peer) in (0..).map(ValidatorIndex).zip(&mut self.peers) {
+            if by_key.map_index(index).is_none() {
+                let Peer { heard_at, mut round_trips, .. } = std::mem::take(peer);
+                round_trips.reported_ms.clear();
+                *peer = Peer { heard_at, round_trips, ..Peer::default() };
+            }
+            peer.heartbeat.iter_mut().for_each(|(heartbeat, _)| heartbeat.reindex(by_key));
+            peer.successor = peer.successor.and_then(|successor| by_key.map_index(successor));
+            by_member.move_values(&mut peer.round_trips.reported_ms, || {
+                DEFAULT_ROUND_TRIP.as_millis() as u16
+            });
+        }
+        by_member.move_values(&mut self.peers, Peer::default);
+        (self.own_index, self.quorum) = (config.own_index, config.committee.get_quorum());
+        self.retiring = ValidatorSet::default();
     }
 }
 

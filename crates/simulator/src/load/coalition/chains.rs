@@ -95,7 +95,8 @@ impl Process {
                 env.coalition.select_targets(chain.relay_recipients, actor, number.into());
             recipients.remove(relay);
             for batch in batches.chunks(1) {
-                let assignment = RelayAssignment { batch: *batch[0].get_id(), relay, recipients };
+                let assignment =
+                    RelayAssignment { set_number: 0, batch: *batch[0].get_id(), relay, recipients };
                 let sign_header =
                     || RelayHeader::sign_assignment(assignment, &env.consortium.committee, &key);
                 let route = chain.is_relayed.then(sign_header).map_or(Route::Direct, Route::Relay);
