@@ -3,9 +3,9 @@
 use std::fs;
 
 use bytes::Bytes;
-use kiravale_consensus::Message;
+use kiravale_consensus::LinkEvent;
 use kiravale_node::NodeConfig;
-use kiravale_types::encoding::{decode, encode, format_json, parse_json};
+use kiravale_types::encoding::{encode, format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::{
@@ -51,19 +51,30 @@ impl Target for BatchTarget {
     fn process_input(&mut self, input: &[u8]) -> bool {
         let Ok(batch) = Batch::parse(Bytes::copy_from_slice(input)) else { return false };
         assert_eq!(batch.get_parent_id().is_none(), batch.get_id().sequence == 0);
+        // Binding restores the version byte, which is not signed.
+        let batch = batch.bind_to_set(&CONSORTIUM.committee).unwrap_or(batch);
+        let bytes = batch.as_bytes().to_vec();
         let is_valid = Batch::verify_each(&[batch], &CONSORTIUM.committee)[0];
-        assert!(!is_valid || self.build_seeds().contains(&input.to_vec()), "a forgery verifies");
+        assert!(!is_valid || self.build_seeds().contains(&bytes), "a forgery verifies");
         is_valid
     }
 }
 
 impl Target for MessageTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
-        samples::build_messages(3).iter().map(encode).collect()
+        samples::build_messages(3)
+            .iter()
+            .map(|it| it.encode_frame(&CONSORTIUM.committee).to_vec())
+            .collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
-        decode::<Message>(input).inspect(|message| assert_eq!(encode(message), input)).is_ok()
+        let Ok(LinkEvent::Message(set_number, message)) = LinkEvent::decode_control_frame(input)
+        else {
+            return false;
+        };
+        assert_eq!(encode(&(set_number as u32, message)), input);
+        true
     }
 }
 

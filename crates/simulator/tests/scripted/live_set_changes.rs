@@ -83,10 +83,12 @@ fn change_set_under_load(
     Ok(load.max_latency)
 }
 
-/// A request takes four message delays in BFT mode, and waits three more for the seal.
+/// A request takes four message delays in BFT mode, and waits three more for the seal. One that is
+/// batched again takes an eighth. The margin is for pacing and for the interval of the measurement.
 #[track_caller]
-fn assert_latency_is_low(latency: Duration) {
-    assert!(latency <= 9 * LINK_DELAY, "the highest latency is {latency:?}");
+fn assert_within_delays(latency: Duration, delay_count: u32) {
+    let limit = delay_count * (LINK_DELAY + Duration::from_millis(10)) + Duration::from_millis(60);
+    assert!(latency <= limit, "the highest latency is {latency:?}, expected at most {limit:?}");
 }
 
 #[test]
@@ -95,7 +97,7 @@ fn rotation_loses_no_request_and_costs_no_timeout() {
         run_distant(4, |script| {
             let node = script.assign_roles()[role];
             let action = script.prepare_rotation(node);
-            assert_latency_is_low(change_set_under_load(script, &[0, 1, 2, 3], action)?);
+            assert_within_delays(change_set_under_load(script, &[0, 1, 2, 3], action)?, 8);
             assert!(script.count_branch("batch_signed_again") > 0);
             assert_eq!(script.count_branch("set_entered"), 4);
             Ok(())
@@ -108,7 +110,7 @@ fn batches_outlast_shifted_indexes() {
     run_distant(6, |script| {
         for removed in [0, 1] {
             let action = build_removal(script, removed);
-            assert_latency_is_low(change_set_under_load(script, &[2, 3, 4, 5], action)?);
+            assert_within_delays(change_set_under_load(script, &[2, 3, 4, 5], action)?, 7);
         }
         assert_eq!(
             script.count_branch("batch_signed_again") + script.count_branch("batch_invalid"),
@@ -123,7 +125,7 @@ fn addition_loses_no_request_and_costs_no_timeout() {
     run_distant(4, |script| {
         let (_, action) = script.start_candidate()?;
         delay_links(script);
-        assert_latency_is_low(change_set_under_load(script, &[0, 1, 2, 3], action)?);
+        assert_within_delays(change_set_under_load(script, &[0, 1, 2, 3], action)?, 7);
         Ok(())
     });
 }
