@@ -132,6 +132,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_handshake_with_an_unknown_key_is_measured() {
+        let (dialer, duration) = (Dialer::<()>::default(), Duration::from_secs(1));
+        let refuse_key = |_| async move {
+            sleep(duration).await;
+            Err(io::ErrorKind::InvalidData.into())
+        };
+        dialer.dial_server("a", None, refuse_key).await.unwrap_err();
+        assert_eq!(dialer.get_duration("a"), duration);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_slow_server_does_not_extend_the_timeouts_for_others() {
         let (dialer, duration) = (Dialer::default(), Duration::from_secs(40));
         dial_server(&dialer, "near", Duration::ZERO).await.unwrap();

@@ -123,8 +123,9 @@ pub(crate) async fn report_omission(
     report_false_read(connection, read, dated.recent_head, None).await
 }
 
-/// Outlasts an outage of the validators, unless later evidence against the same key is being submitted.
-async fn submit_with_retries(
+/// Outlasts an outage of the validators or of the signer, unless later evidence against the same key
+/// is being submitted.
+pub(crate) async fn submit_with_retries(
     identity: &Arc<Identity>,
     evidence: &Evidence,
     observe_standing: impl Fn(ValidatorClient, Standing),
@@ -136,7 +137,7 @@ async fn submit_with_retries(
     };
     loop {
         match submit_and_observe(identity, evidence, &observe_standing).await {
-            Err(Error::Unavailable { .. })
+            Err(Error::Unavailable { .. } | Error::Signer(_))
                 if started_at.elapsed() < SUBMISSION_RETRY_PERIOD && !is_replaced() =>
             {
                 sleep(SUBMISSION_RETRY_DELAY).await

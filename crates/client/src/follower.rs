@@ -30,6 +30,8 @@ const HEAD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A follower that has left its replica returns to it after this time.
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A follower ends once its signer has failed for this long, because only its caller can repair that.
+const SIGNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Follower {
     reader: Arc<Reader>,
@@ -46,6 +48,8 @@ struct Follower {
     is_first_poll: bool,
     /// The sources that have failed since the last response.
     failure_count: usize,
+    /// When the first of them failed for lack of a token.
+    signer_failed_at: Option<Instant>,
     /// `None` if only heads are followed.
     next_position: Option<Position>,
     /// The highest head yielded so far.
@@ -69,8 +73,8 @@ enum Event {
 }
 
 impl Reader {
-    /// Streams ranges without a gap or a repetition, from whichever validator serves them. The
-    /// only error, which ends the stream, is a quorum's refusal of the key.
+    /// Streams ranges without a gap or a repetition, from whichever validator serves them. It
+    /// ends only with a quorum's refusal of the key, or after [`SIGNER_TIMEOUT`].
     pub fn follow(
         self: Arc<Self>,
         start: Option<Position>,
@@ -88,6 +92,7 @@ impl Reader {
             progressed_at: Instant::now(),
             is_first_poll: true,
             failure_count: 0,
+            signer_failed_at: None,
             filter,
             next_position: start,
             height: Height(0),
@@ -230,6 +235,11 @@ impl Follower {
         if self.token_refusals.record_error(&error, &committee, Instant::now()) {
             return Err(error);
         }
+        if matches!(error, Error::Signer(_))
+            && self.signer_failed_at.get_or_insert_with(Instant::now).elapsed() >= SIGNER_TIMEOUT
+        {
+            return Err(error);
+        }
         tracing::debug!(%error, "follower changes its validator");
         self.hedge = None;
         self.failure_count += usize::from(matches!(error, Error::Unavailable { .. }));
@@ -250,7 +260,7 @@ impl Follower {
     fn accept_range(&mut self, range: EntryRange) -> Result<Option<EntryRange>, Error> {
         self.token_refusals.clear();
         self.source.progress = Progress::default();
-        self.failure_count = 0;
+        (self.failure_count, self.signer_failed_at) = (0, None);
         let height = get_height(&range.head);
         if range.proof.is_some() && height < self.min_height {
             let cause = format!("head is below {}", self.min_height);

@@ -1,5 +1,7 @@
 //! Tests of calls to servers that complete a TLS handshake and serve nothing.
 
+mod signer_failures;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +15,11 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::submission::SET_PROBE_INTERVAL;
-use crate::{Client, ClientConfig, Connector, Consortium, Record, Transport};
+use crate::{Client, ClientConfig, Connector, Consortium, Record, Signer, Transport};
 
 struct TlsServer {
-    acceptor: TlsAcceptor,
-    /// By validator.
+    /// By validator, like `delays`.
+    acceptors: [TlsAcceptor; 4],
     delays: [Duration; 4],
     handshake_completed: Arc<Notify>,
 }
@@ -31,7 +33,7 @@ impl Connector for TlsServer {
         let (client, server) = tokio::io::duplex(1 << 16);
         let (completed, delay) =
             (self.handshake_completed.clone(), self.delays[validator.as_usize()]);
-        let handshake = self.acceptor.accept(server);
+        let handshake = self.acceptors[validator.as_usize()].accept(server);
         tokio::spawn(async move {
             sleep(delay).await;
             handshake.await.map(|_| completed.notify_one())
@@ -46,15 +48,24 @@ fn create_client(
     server_key: &SecretKey,
     delays: [Duration; 4],
 ) -> (Client, Arc<Notify>) {
-    let acceptor = Identity::new(server_key).build_api_server_config(None).into();
-    let server = Arc::new(TlsServer { acceptor, delays, handshake_completed: Arc::default() });
+    let signer = Arc::new(fixture.client_keys[0].clone());
+    create_client_with_signer(fixture, signer, [server_key; 4], delays)
+}
+
+fn create_client_with_signer(
+    fixture: &TestConsortium,
+    signer: Arc<dyn Signer>,
+    server_keys: [&SecretKey; 4],
+    delays: [Duration; 4],
+) -> (Client, Arc<Notify>) {
+    let acceptors = server_keys.map(|key| Identity::new(key).build_api_server_config(None).into());
+    let server = Arc::new(TlsServer { acceptors, delays, handshake_completed: Arc::default() });
     let config = ClientConfig { connector: server.clone(), ..Default::default() };
-    let key = Arc::new(fixture.client_keys[0].clone());
     let mut genesis = fixture.genesis.clone();
     for member in &mut genesis.members {
         member.validator.api_address = format!("{}:1", member.name);
     }
-    let client = Client::new(Consortium::new(genesis), key, config).unwrap();
+    let client = Client::new(Consortium::new(genesis), signer, config).unwrap();
     (client, server.handshake_completed.clone())
 }
 

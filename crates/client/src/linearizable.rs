@@ -89,12 +89,15 @@ impl Reader {
         let read = |client: ValidatorClient| async move { client.get_latest_head().await };
         let mut calls = HedgedCalls::new(&self.pool, committee.iter_validators().collect(), read);
         calls.start_calls(committee.get_size());
-        let (mut heads, mut errors) = (Vec::new(), Vec::new());
+        let (mut heads, mut responders, mut errors) = (Vec::new(), Vec::new(), Vec::new());
         while heads.len() < committee.get_quorum() {
             let result = calls.receive_result(committee.get_quorum() - heads.len()).await;
-            match result.expect("at most f calls have failed").0 {
-                Ok(head) => heads.push(head),
-                Err(error) => errors.push(error),
+            match result.expect("at most f calls have failed") {
+                (Ok(head), client) => {
+                    heads.push(head);
+                    responders.push(client);
+                }
+                (Err(error), _) => errors.push(error),
             }
             if errors.len() > committee.get_fault_limit() {
                 // Failed handshakes precede the responses that reveal a later set or refuse the key.
@@ -115,6 +118,7 @@ impl Reader {
                 });
             }
         }
+        self.prefer_responders(responders);
         let mut latest = self.latest_head.head.lock();
         *latest =
             heads.into_iter().flatten().chain(latest.take()).max_by_key(|it| it.header.height);

@@ -1,7 +1,10 @@
 //! Reads that fail over between validators.
 
+use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -135,8 +138,13 @@ impl Reader {
         let consortium = &self.pool.identity.consortium;
         loop {
             let set_number = consortium.get_set_number();
-            let result = read().await;
-            if consortium.get_set_number() == set_number {
+            let mut attempt = pin!(read());
+            // Each response and hedge polls this, so an outdated attempt waits for no silent validator.
+            let current_result = poll_fn(|context| {
+                let result = attempt.as_mut().poll(context).map(Some);
+                if consortium.get_set_number() == set_number { result } else { Poll::Ready(None) }
+            });
+            if let Some(result) = current_result.await {
                 return result;
             }
         }
@@ -321,6 +329,15 @@ impl Reader {
     pub fn prefer_validators(&self, reporters: Vec<ValidatorClient>) {
         *self.preferred.lock() = reporters[0].clone();
         *self.absence_reporters.lock() = reporters;
+    }
+
+    /// Replaces the reporters of the last absence by the first f + 1 of `responders`, the validators
+    /// of a quorum in the order of their answers. So the next read waits for no silent validator.
+    pub fn prefer_responders(&self, mut responders: Vec<ValidatorClient>) {
+        let preferred = self.preferred.lock().get_validator();
+        responders.sort_by_key(|client| client.get_validator() != preferred);
+        responders.truncate(self.pool.identity.consortium.get_committee().get_weak_quorum());
+        self.prefer_validators(responders);
     }
 
     /// Returns the preferred validator, the last reporters of an absence, and then the others.

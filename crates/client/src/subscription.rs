@@ -108,14 +108,14 @@ impl Subscription {
             return Err(Error::Filter(format!("no member has the name {name:?}")));
         }
         subscription.next_position = start.min(end);
-        subscription.update_clients()?;
+        subscription.update_clients();
         Ok(subscription)
     }
 
     async fn receive_update(&mut self) -> Result<SubscriptionUpdate, Error> {
         let (reader, start) = (&self.reader, self.next_position);
         let ranges = self.ranges.get_or_insert_with(|| {
-            reader.clone().follow(Some(start), Arc::new(self.filter.clone()))
+            reader.clone().follow(Some(start), Arc::new(build_request_filter(&self.filter)))
         });
         let range = ranges.next().await.expect("a follower ends only after an error")?;
         self.next_position = range.proof.map_or(start, |proof| proof.end);
@@ -128,7 +128,7 @@ impl Subscription {
                 entries.push(entry);
             }
             // The rest of the range lacks the payloads of a new key.
-            if changes_registry && self.update_clients()? {
+            if changes_registry && self.update_clients() {
                 (self.next_position, self.ranges) = (position.next(), None);
                 break;
             }
@@ -137,7 +137,7 @@ impl Subscription {
     }
 
     /// Sets the filter to the members' client keys, and returns whether that changed it.
-    fn update_clients(&mut self) -> Result<bool, Error> {
+    fn update_clients(&mut self) -> bool {
         let members = self.registry.get_members().iter();
         let members = members.filter(|member| self.members.contains(&member.validator.name));
         let indexes: Vec<_> = members.filter_map(|member| member.index).collect();
@@ -148,12 +148,36 @@ impl Subscription {
             .iter_roles()
             .filter_map(|(key, role)| is_selected(role).then_some(key))
             .collect();
-        if keys.len() > MAX_FILTER_CLIENT_COUNT {
-            let count = keys.len();
-            return Err(Error::Filter(format!(
-                "the members have {count} keys, expected at most {MAX_FILTER_CLIENT_COUNT}"
-            )));
+        self.filter.clients.replace(keys) != self.filter.clients
+    }
+}
+
+/// Validators refuse a longer list of keys. Without one they send more payloads, which
+/// [`Subscription::receive_update`] omits.
+fn build_request_filter(filter: &PayloadFilter) -> PayloadFilter {
+    let clients = filter.clients.clone().filter(|keys| keys.len() <= MAX_FILTER_CLIENT_COUNT);
+    PayloadFilter { kinds: filter.kinds.clone(), clients }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_proto::v1;
+
+    use super::*;
+
+    #[test]
+    fn validators_accept_the_filter_of_any_number_of_keys() {
+        for key_count in [MAX_FILTER_CLIENT_COUNT, MAX_FILTER_CLIENT_COUNT + 1] {
+            let build_key =
+                |index: usize| PublicKey(index.to_le_bytes().repeat(4).try_into().unwrap());
+            let clients = Some((0..key_count).map(build_key).collect());
+            let filter = PayloadFilter { kinds: vec![EntryKind::PaymentRelease], clients };
+            let message = v1::PayloadFilter::from(&build_request_filter(&filter));
+            let clients = filter.clients.filter(|_| key_count == MAX_FILTER_CLIENT_COUNT);
+            assert_eq!(
+                PayloadFilter::try_from(&message).unwrap(),
+                PayloadFilter { clients, ..filter }
+            );
         }
-        Ok(self.filter.clients.replace(keys) != self.filter.clients)
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{Action, ClientMessage, Credit, RefusalCause, Reply, Submitter};
+use kiravale_flow::{
+    Action, ClientMessage, Credit, RefusalCause, Reply, Submitter, SubmitterConfig,
+};
 use kiravale_types::{Timestamp, ValidatorIndex};
 
 use crate::model::{Behavior, Model, Request, create_submitter};
@@ -280,4 +282,28 @@ fn backlog_behind_a_slow_uplink_drains() {
             );
         }
     }
+}
+
+#[test]
+fn set_change_ends_the_backoff() {
+    let (mut submitter, _) = send_first_request();
+    let poll_new_stream = |submitter: &mut Submitter<Request>| {
+        poll_at(submitter, 0).into_iter().find_map(|action| match action {
+            Action::OpenStream(validator) => Some(validator),
+            _ => None,
+        })
+    };
+    let mut current = Some(HOME);
+    while let Some(validator) = current {
+        submitter.handle_failure(validator, Duration::ZERO);
+        current = poll_new_stream(&mut submitter);
+    }
+    let response_timeout = Duration::from_secs(1);
+    submitter.handle_set_change(SubmitterConfig {
+        home: HOME,
+        validator_count: 4,
+        response_timeout,
+        seed: 0,
+    });
+    assert_eq!(poll_new_stream(&mut submitter), Some(HOME));
 }
