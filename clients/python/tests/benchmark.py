@@ -64,9 +64,9 @@ def time_input(devnet: Devnet, name: str, record_count: int, median_bytes: int) 
         for suffix in ["jsonl", "csv"]:
             path = devnet.directory / f"input.{suffix}"
             write_records(path, generate_records(record_count, median_bytes))
-            command = partial(devnet.run_command, "submit", "--file", path)
+            import_option = f"--import-id={name}-{suffix}"
+            command = partial(devnet.run_command, "submit", "--file", path, import_option)
             report_time(f"{name}: submit {suffix}", record_count, command, path)
-        command = partial(command, "--matching-rows=existing")
         report_time(f"{name}: submit again", record_count, command, path)
         for suffix in ["jsonl", "csv", "archive"]:
             path = devnet.directory / f"{name}.{suffix}"
@@ -86,7 +86,7 @@ def wait_for_optimistic_mode(devnet: Devnet) -> None:
     """A ledger starts in BFT mode."""
     with devnet.open_client() as client:
         client.submit_many(generate_records(*INPUTS["one"]))
-        wait_until(lambda: client.get_status().HasField("sequencer"))
+        wait_until(lambda: hasattr(client.get_status().mode, "optimistic"))
 
 
 def main() -> None:

@@ -13,6 +13,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from devnet import TIMEOUT_S, Devnet
+from interceptor import Interceptor
 from kiravale import (
     AsyncClient,
     Client,
@@ -25,10 +26,9 @@ from kiravale import (
     Signer,
     SignerError,
     UnauthorizedError,
+    UnavailableError,
     format_json,
 )
-from kiravale._stream import Stream
-from kiravale.v1.ledger_pb2 import SubmitResponse
 
 
 def build_record(payload: bytes = b"paid") -> Record:
@@ -156,23 +156,41 @@ def test_key_files_from_openssl_have_the_same_public_key_in_both_implementations
             Signer.read_key_file(path)
 
 
-def test_a_repeated_batch_gets_no_separate_credit_for_each_record(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_repeated_batch_gets_no_separate_credit_for_each_record(devnet: Devnet) -> None:
     records = [Record(EntryKind.PAYMENT_RELEASE, "LC-repeated", b"paid") for _ in range(50)]
-    decode_response, tags = Stream.decode_response, []
-
-    def record_tag(stream: Stream, data: bytes) -> SubmitResponse:
-        response = decode_response(stream, data)
-        tags.append(response.tag)
-        return response
-
     with devnet.open_client() as client:
         client.submit_many(records, TIMEOUT_S)
-    monkeypatch.setattr(Stream, "decode_response", record_tag)
     # The lifetime changes every signature, and the timeout prevents pings.
     config = ClientConfig(request_lifetime_s=600, response_timeout_s=TIMEOUT_S)
-    with devnet.open_client(config=config) as client:
+    with Interceptor(devnet) as proxy, proxy.open_client(config) as client:
         for record in records:
             client.submit(record, TIMEOUT_S)
+    tags = [it.tag for call in proxy.list_calls("SubmitStream") for it in call.responses]
     assert tags.count(0) < len(records) <= len(tags)
+
+
+def test_an_auditor_finds_a_request_id_of_any_member(devnet: Devnet) -> None:
+    with devnet.open_client("client-1") as client, devnet.open_client("auditor-0") as auditor:
+        entry = client.submit(record := build_record(), TIMEOUT_S).entry
+        certificate = auditor.get_outcome(record.request_id)
+        assert certificate and certificate.entry == entry
+        with devnet.open_client("client-2") as other:
+            other.submit(record, TIMEOUT_S)
+        with pytest.raises(ValueError, match=f"positions .{entry.position}, "):
+            auditor.get_outcome(record.request_id)
+
+
+def test_an_absence_needs_a_quorum_unless_it_may_be_stale(devnet: Devnet) -> None:
+    config = ClientConfig(read_retry_period_s=0)
+    reads: list[Callable[[Client], object]] = [
+        lambda client: client.get_outcome(uuid4()),
+        lambda client: client.get_entry(1 << 40),
+        lambda client: client.get_timeline("no such trade").entries,
+    ]
+    with Interceptor(devnet) as proxy:
+        proxy.reset_calls(lambda call: call.validator_index >= 2)
+        for read in reads:
+            with proxy.open_client(config) as client, pytest.raises(UnavailableError):
+                read(client)
+            with proxy.open_client(dataclasses.replace(config, allow_stale=True)) as client:
+                assert not read(client)

@@ -36,7 +36,7 @@ LOCAL_COMMANDS = {
 #: The fields are those of `Ledger.values`.
 COMMANDS = [
     "submit --kind=payment_release --trade-id=LC-new --payload-file={directory}/document",
-    "submit --file={directory}/rows.csv",
+    "submit --file={directory}/rows.csv --import-id=rows",
     "get --position={position} --linearizable",
     f"get --position={{position}} --validator={ROTATED_VALIDATOR}",
     "get --request-id={request_id}",
@@ -243,7 +243,9 @@ def test_every_command_completes_or_names_the_paused_validator(ledger: Ledger) -
             pattern = r"(?m)(validator 0|member-0|^ *0 ).*(timeout|timed out|deadline)"
             assert re.search(pattern, result.stdout), result.stdout[-2000:]
         else:
-            assert result.returncode == 0, result.stdout[-2000:]
+            # The paused validators are not cross-checked.
+            expected_status = 7 if command.startswith("audit follow") else 0
+            assert result.returncode == expected_status, result.stdout[-2000:]
 
     def read_subscription(genesis_path: Path) -> None:
         arguments = ledger.build_arguments(SUBSCRIBE_COMMAND)
@@ -327,7 +329,7 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
         "submit_evidence": submit_evidence,
     }
     methods = {it for it in [*vars(AsyncClient), *vars(Client)] if not it.startswith("_")}
-    assert methods == {*calls, "close", "skip_failed_records"}
+    assert methods == {*calls, "close", "get_failed_request_ids", "skip_failed_records"}
 
     def call_method(method: str, genesis_path: Path) -> None:
         async def await_call() -> None:

@@ -9,8 +9,8 @@ from typing import Any
 import pytest
 
 from devnet import TIMEOUT_S, Devnet, wait_until
+from interceptor import Call, Interceptor
 from kiravale import CertifiedHead, Client, ClientConfig, Entry, EntryKind, Evidence, Record, Signer
-from kiravale._validator import ValidatorClient
 from kiravale.crypto import build_statement
 from kiravale.encoding import decode_binary, encode_binary
 from kiravale.receipt import RECEIPT_TAG, Receipt, RequestQuery, SearchContent
@@ -91,20 +91,19 @@ def test_a_false_absence_of_the_record_of_another_key_is_flagged(tmp_path: Path,
 
 def deny_lookups(
     devnet: Devnet,
-    monkeypatch: pytest.MonkeyPatch,
+    proxy: Interceptor,
     record: Record,
     is_denied: Callable[[Any], bool],
     is_signed: bool = True,
 ) -> list[RequestQuery]:
     """Replaces validator 0's answers about `record` with false absences, and lists those."""
-    call_method, ledger_id = ValidatorClient.call_method, devnet.read_consortium().ledger_id
+    ledger_id = devnet.read_consortium().ledger_id
     signer = Signer.read_key_file(devnet.directory / "validator-0/validator.key")
     denied_queries: list[RequestQuery] = []
 
-    async def call_and_deny(server: ValidatorClient, method: str, query: Any, *rest: Any) -> Any:
-        response = await call_method(server, method, query, *rest)
-        is_lookup = method.endswith("GetOutcome") and response.HasField("found")
-        if is_lookup and server.validator.public_key == signer.public_key and is_denied(query):
+    async def deny_lookup(call: Call, response: Any) -> None:
+        is_lookup = call.method == "GetOutcome" and response.HasField("found")
+        if is_lookup and call.validator_index == 0 and is_denied(query := call.requests[0]):
             denied_queries.append(RequestQuery(query.client, record.request_id))
             head = decode_binary(CertifiedHead, response.found.head)
             search = SearchContent(denied_queries[-1], 0, head.header.entry_count, (), ())
@@ -112,17 +111,18 @@ def deny_lookups(
             signature = await signer.sign_message(build_statement(RECEIPT_TAG, ledger_id, body))
             response.absent_at_head = encode_binary(head)
             response.receipt_signature = signature if is_signed else bytes(len(signature))
-        return response
 
-    monkeypatch.setattr(ValidatorClient, "call_method", call_and_deny)
+    proxy.alter_response = deny_lookup
     return denied_queries
 
 
-def read_until_denied(devnet: Devnet, record: Record, denied_queries: list[RequestQuery]) -> None:
+def read_until_denied(
+    proxy: Interceptor, record: Record, denied_queries: list[RequestQuery]
+) -> None:
     """Looks `record` up with new clients, until one has had a denial and 5 s to report it."""
 
     def read_and_check_denial() -> bool:
-        with devnet.open_client() as client:
+        with proxy.open_client() as client:
             assert client.get_outcome(record.request_id)
             time.sleep(5 if denied_queries else 0)
         return bool(denied_queries)
@@ -143,22 +143,18 @@ def submit_to_all_ledgers(devnet: Devnet, record: Record) -> Entry:
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="evidence needs a signature")
-def test_a_lie_without_a_valid_receipt_is_flagged(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_lie_without_a_valid_receipt_is_flagged(tmp_path: Path) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
-    with Devnet(tmp_path) as devnet:
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
         submit_to_all_ledgers(devnet, record)
-        denied_queries = deny_lookups(devnet, monkeypatch, record, lambda _: True, is_signed=False)
-        read_until_denied(devnet, record, denied_queries)
+        denied_queries = deny_lookups(devnet, proxy, record, lambda _: True, is_signed=False)
+        read_until_denied(proxy, record, denied_queries)
         if not read_statuses(devnet)[1]["convictions"]:
             pytest.fail("the lie without a valid receipt is not flagged")
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="the reader dates a receipt")
-def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(tmp_path: Path) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
     recent_heads: list[bytes] = []
 
@@ -166,10 +162,10 @@ def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(
         recent_heads.append(query.recent_head)
         return recent_heads[-1] == recent_heads[0]
 
-    with Devnet(tmp_path) as devnet:
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
         submit_to_all_ledgers(devnet, record)
-        denied_queries = deny_lookups(devnet, monkeypatch, record, has_date_of_new_client)
-        read_until_denied(devnet, record, denied_queries)
+        denied_queries = deny_lookups(devnet, proxy, record, has_date_of_new_client)
+        read_until_denied(proxy, record, denied_queries)
         wait_until(lambda: all(it["convictions"] for it in read_statuses(devnet)))
         wait_until(
             lambda: (
@@ -177,23 +173,21 @@ def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(
             )
         )
         denied_queries.clear()
-        read_until_denied(devnet, record, denied_queries)
+        read_until_denied(proxy, record, denied_queries)
         if len(read_statuses(devnet)[1]["convictions"]) == 1:
             pytest.fail("the lie after the clearance is not flagged")
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="an absence receipt covers one key")
-def test_a_denial_only_under_another_key_becomes_evidence(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
-    with Devnet(tmp_path) as devnet:
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
         with Client(devnet.read_consortium(), devnet.register_key(tmp_path / "a.key")) as client:
             client.submit(record, TIMEOUT_S)
         reader_key = devnet.read_signer().public_key
-        deny_lookups(devnet, monkeypatch, record, lambda query: query.client == reader_key)
+        deny_lookups(devnet, proxy, record, lambda query: query.client == reader_key)
         found_evidence: list[Evidence] = []
-        with devnet.open_client(config=ClientConfig(on_evidence=found_evidence.append)) as client:
+        with proxy.open_client(ClientConfig(on_evidence=found_evidence.append)) as client:
             client.get_latest_head(TIMEOUT_S)
             client.get_outcome(record.request_id)
         assert found_evidence

@@ -1,15 +1,18 @@
 """Exactly-once submission and reads while validators crash, stall or send wrong responses."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from devnet import TIMEOUT_S, Devnet, configure_uplinks
+from interceptor import Call, Interceptor
 from kiravale import (
     AsyncClient,
     Client,
@@ -21,8 +24,9 @@ from kiravale import (
     Record,
     UnavailableError,
 )
-from kiravale._grpc import Call
-from kiravale.v1 import ledger_pb2
+
+#: Edits a protobuf message, or returns bytes that replace it.
+AlterResponse = Callable[[Any], bytes | None]
 
 
 def build_records(count: int) -> list[Record]:
@@ -84,46 +88,36 @@ def test_without_a_quorum_a_submission_times_out_and_a_retry_records_it_once(
 
 
 def test_an_expired_request_fails_with_its_successors(devnet: Devnet) -> None:
-    async def submit_records() -> None:
-        # Below -10 s, no block timestamp can precede expires_at (R5).
-        config = ClientConfig(is_ordered=True, request_lifetime_s=-11)
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
+    async def submit_records(proxy: Interceptor) -> None:
+        config = ClientConfig(is_ordered=True, request_lifetime_s=0)
+        async with proxy.open_async_client(config) as client:
             first, second = [await client.start_submission(it) for it in build_records(2)]
             async with asyncio.timeout(TIMEOUT_S):
                 errors = await asyncio.gather(first, second, return_exceptions=True)
         assert isinstance(errors[0], ExpiredError)
         assert isinstance(errors[1], ExpiredError | PredecessorFailedError)
 
-    asyncio.run(submit_records())
+    with Interceptor(devnet) as proxy:
+        # All validators have this machine's clock, so each request arrives after its expires_at.
+        proxy.alter_request = lambda *_: asyncio.sleep(0.1)
+        asyncio.run(submit_records(proxy))
 
 
-def alter_submit_response(
-    alter: Callable[[ledger_pb2.SubmitResponse], object],
-) -> Callable[[bytes], bytes]:
-    def alter_message(data: bytes) -> bytes:
-        response = ledger_pb2.SubmitResponse.FromString(data)
-        if response.tag:
-            alter(response)
-        return response.SerializeToString()
-
-    return alter_message
+def alter_submit_response(alter: Callable[[Any], None]) -> AlterResponse:
+    return lambda response: alter(response) if getattr(response, "tag", 0) else None
 
 
-def alter_responses(
-    monkeypatch: pytest.MonkeyPatch, key: bytes, alter: Callable[[bytes], bytes]
-) -> list[bytes]:
-    """Passes the messages of one validator through `alter`. Returns those that it changed."""
-    receive_message, changed_messages = Call.receive_message, []
+@contextlib.contextmanager
+def alter_responses(devnet: Devnet, alter: AlterResponse) -> Iterator[Client]:
+    """Yields a client whose responses from validator 0 pass `alter`, which must change one."""
 
-    async def receive_altered_message(call: Call) -> bytes:
-        original = await receive_message(call)
-        message = alter(original) if call._connection.server_key == key else original
-        if message != original:
-            changed_messages.append(message)
-        return message
+    async def alter_response(call: Call, response: Any) -> bytes | None:
+        return alter(response) if call.validator_index == 0 else None
 
-    monkeypatch.setattr(Call, "receive_message", receive_altered_message)
-    return changed_messages
+    with Interceptor(devnet) as proxy, proxy.open_client() as client:
+        proxy.alter_response = alter_response
+        yield client
+    assert proxy.altered_message_count
 
 
 @pytest.mark.parametrize(
@@ -140,65 +134,54 @@ def alter_responses(
         alter_submit_response(lambda it: setattr(it, "tag", it.tag ^ 1)),
         alter_submit_response(lambda it: setattr(it.rejected, "reason", 6)),
         alter_submit_response(lambda it: setattr(it.refused, "retry_after_ms", 2**32 - 1)),
-        lambda data: data[:-1],
+        lambda it: it.SerializeToString()[:-1],
     ],
     ids=["position", "vote", "request", "path", "tag", "rejection", "refusal", "truncation"],
 )
-def test_wrong_submit_responses_cause_a_failover(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
-) -> None:
+def test_wrong_submit_responses_cause_a_failover(devnet: Devnet, alter: AlterResponse) -> None:
     consortium, records = devnet.read_consortium(), build_records(10)
-    changed_messages = alter_responses(monkeypatch, consortium.validators[0].public_key, alter)
-    with devnet.open_client() as client:
+    with alter_responses(devnet, alter) as client:
         certificates = client.submit_many(records, TIMEOUT_S)
-    assert changed_messages
     for record, certificate in zip(records, certificates, strict=True):
         consortium.verify_certificate(certificate)
         assert certificate.entry.request.envelope.request_id == record.request_id
 
 
-def withhold_credit(data: bytes) -> bytes:
-    response = ledger_pb2.SubmitResponse.FromString(data)
-    response.credit.limit_bytes, response.credit.is_congested = 0, True
-    return response.SerializeToString()
+def withhold_credit(response: Any) -> None:
+    if hasattr(response, "credit"):
+        response.credit.limit_bytes, response.credit.is_congested = 0, True
 
 
-def withhold_outcomes(data: bytes) -> bytes:
-    credit = ledger_pb2.SubmitResponse.FromString(data).credit
-    credit.limit_bytes = 1 << 30
-    return ledger_pb2.SubmitResponse(credit=credit).SerializeToString()
+def withhold_outcomes(response: Any) -> None:
+    if hasattr(response, "credit"):
+        response.credit.limit_bytes, response.tag = 1 << 30, 0
+        response.ClearField("outcome")
 
 
 @pytest.mark.parametrize("alter", [withhold_credit, withhold_outcomes])
 def test_a_validator_that_answers_pings_and_holds_requests_is_left(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
+    devnet: Devnet, alter: AlterResponse
 ) -> None:
     """Hedges alone would take several times the timeout. Those that committed are looked up."""
     records = [Record(EntryKind.SHIPMENT_HANDOFF, "LC-1", bytes(20_000)) for _ in range(100)]
-    changed_messages = alter_responses(
-        monkeypatch, devnet.read_consortium().validators[0].public_key, alter
-    )
-    with devnet.open_client() as client:
+    with alter_responses(devnet, alter) as client:
         certificates = client.submit_many(records, TIMEOUT_S)
-    assert changed_messages
     recorded_ids = [it.entry.request.envelope.request_id for it in certificates]
     assert recorded_ids == [record.request_id for record in records]
 
 
 @pytest.mark.parametrize(
-    "alter", [lambda data: data.replace(b"MARK", b"FAKE"), lambda _: b""], ids=["edit", "omission"]
+    "alter",
+    [lambda it: it.SerializeToString().replace(b"MARK", b"FAKE"), lambda _: b""],
+    ids=["edit", "omission"],
 )
-def test_wrong_read_responses_cause_a_failover(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, alter: Callable[[bytes], bytes]
-) -> None:
+def test_wrong_read_responses_cause_a_failover(devnet: Devnet, alter: AlterResponse) -> None:
     with devnet.open_client() as client:
         entry = client.submit(build_records(1)[0]).entry
     for index in range(1, 4):
         config = ClientConfig(home_member=devnet.read_consortium().validators[index].member)
         with devnet.open_client(config=config) as client:
             assert next(client.follow(entry.position, TIMEOUT_S)) == entry
-    key = devnet.read_consortium().validators[0].public_key
-    changed_messages = alter_responses(monkeypatch, key, alter)
     reads: list[Callable[[Client], object]] = [
         lambda client: getattr(client.get_entry(entry.position), "entry", None),
         lambda client: getattr(
@@ -208,10 +191,8 @@ def test_wrong_read_responses_cause_a_failover(
         lambda client: next(client.follow(entry.position, TIMEOUT_S)),
     ]
     for read in reads:
-        changed_messages.clear()
-        with devnet.open_client() as client:
+        with alter_responses(devnet, alter) as client:
             assert read(client) == entry
-        assert changed_messages
 
 
 def test_a_server_with_another_validators_key_is_refused(devnet: Devnet, tmp_path: Path) -> None:
@@ -224,6 +205,6 @@ def test_a_server_with_another_validators_key_is_refused(devnet: Devnet, tmp_pat
     consortium = Consortium.read_files(tmp_path / "genesis.json")
     with (
         Client(consortium, devnet.read_signer()) as client,
-        pytest.raises(UnavailableError, match="TLS key"),
+        pytest.raises(UnavailableError, match="invalid peer certificate"),
     ):
         client.get_head()

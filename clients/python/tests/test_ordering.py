@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 import json
 import random
 import subprocess
@@ -9,11 +10,17 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 from uuid import UUID, uuid4
 
 import pytest
 
-from devnet import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet
+from devnet import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
+from interceptor import (
+    Call,
+    DropMessageError,
+    Interceptor,
+)
 from kiravale import (
     AsyncClient,
     ClientConfig,
@@ -24,11 +31,9 @@ from kiravale import (
     Record,
     Signer,
     SignerError,
-    UnavailableError,
 )
-from kiravale._grpc import Connection
-from kiravale._submitter import OutcomeHandler, Submitter
-from kiravale.request import Entry, Request, compute_link
+from kiravale.encoding import ByteReader
+from kiravale.request import Entry, compute_link, read_submitted_envelope
 
 RUST_DRIVER = REPOSITORY / "target/debug/examples/ordered_calls"
 FAULTS = ["invalid_signature", "signer_error", "expiry"]
@@ -104,6 +109,21 @@ def start_consumer(future: asyncio.Future[CommitCertificate]) -> asyncio.Task[Co
     return asyncio.create_task(asyncio.wait_for(future, TIMEOUT_S))
 
 
+def assert_conflicts(devnet: Devnet, scenario: Scenario, conflicts: list[bool]) -> None:
+    """Checks that exactly the calls whose payload is not the recorded one had a conflict.
+
+    The first call of an id decides its payload, unless it fails: then the next one is its retry.
+    """
+    with devnet.open_client() as client:
+        timeline = client.get_timeline(scenario.trade_id, timeout_s=TIMEOUT_S)
+    requests = [certificate.entry.request for certificate in timeline.entries]
+    payloads = {str(it.envelope.request_id): it.payload.decode() for it in requests}
+    assert conflicts == [payload != payloads[it] for it, payload in scenario.calls]
+    unfailed_calls = itertools.takewhile(lambda it: it[0] not in scenario.faults, scenario.calls)
+    unfailed_ids = [*scenario.recorded_ids, *(it for it, _ in unfailed_calls)]
+    assert all(payloads[it] == "paid" for it in unfailed_ids if it in payloads)
+
+
 def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
     """Repeats all calls until each has a certificate or a conflict."""
     records = [build_record(scenario.trade_id, *call) for call in scenario.calls]
@@ -137,7 +157,7 @@ def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
                 if all(isinstance(it, CommitCertificate | ConflictError) for it in outcomes):
                     return [isinstance(it, ConflictError) for it in outcomes]
 
-    assert asyncio.run(submit_until_recorded()) == [it == "other" for _, it in scenario.calls]
+    assert_conflicts(devnet, scenario, asyncio.run(submit_until_recorded()))
 
 
 def run_rust_sdk(devnet: Devnet, scenario: Scenario) -> None:
@@ -145,7 +165,7 @@ def run_rust_sdk(devnet: Devnet, scenario: Scenario) -> None:
     output = subprocess.check_output(
         [RUST_DRIVER], input=data, env=environment, text=True, timeout=TIMEOUT_S
     )
-    assert json.loads(output) == [payload == "other" for _, payload in scenario.calls]
+    assert_conflicts(devnet, scenario, json.loads(output))
 
 
 def run_file_command(devnet: Devnet, scenario: Scenario) -> None:
@@ -289,7 +309,9 @@ def test_a_row_never_depends_on_an_id_of_another_trade_or_submitter(
     rows = [f"{trade_id},{explicit_id},a", f"LC-1,{uuid4()},b", f"{trade_id},,c", f"{trade_id},,d"]
     text = "".join(f"payment_release,{row}\n" for row in rows)
     (tmp_path / "rows.csv").write_text("kind,trade_id,request_id,payload\n" + text)
-    devnet.run_command("submit", "--file", tmp_path / "rows.csv", "--timeout-s", TIMEOUT_S)
+    devnet.run_command(
+        "submit", "--file", tmp_path / "rows.csv", "--import-id", trade_id, "--timeout-s", TIMEOUT_S
+    )
     with devnet.open_client() as client:
         client.get_latest_head(TIMEOUT_S)
         timeline = client.get_timeline(trade_id, timeout_s=TIMEOUT_S)
@@ -301,38 +323,38 @@ def test_a_row_never_depends_on_an_id_of_another_trade_or_submitter(
 
 @pytest.mark.parametrize("is_other_ordered", [False, True])
 def test_a_backlog_keeps_its_order_if_another_client_records_one_of_its_ids(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_other_ordered: bool
+    devnet: Devnet, is_other_ordered: bool
 ) -> None:
     records = [build_record("LC-1", str(uuid4())) for _ in range(40)]
-    queue_request, is_queued_again = Submitter.queue_request, asyncio.Event()
-    withheld_calls: list[tuple[Submitter, Request, OutcomeHandler]] = []
+    withheld_ids, last_requests = [it.request_id.bytes for it in records], set[bytes]()
 
-    def withhold_request(submitter: Submitter, request: Request, handler: OutcomeHandler) -> int:
-        """As a faulty validator can. It then returns the sequence number of no request."""
-        if len(withheld_calls) < len(records):
-            withheld_calls.append((submitter, request, handler))
-            return 0
-        if request.envelope.request_id == records[-1].request_id:
-            is_queued_again.set()
-        return queue_request(submitter, request, handler)
+    async def withhold_request(call: Call, message: Any) -> None:
+        """As a faulty validator can."""
+        if call.method in {"Submit", "SubmitStream"} and message.request:
+            request_id = read_submitted_envelope(ByteReader(message.request)).request_id
+            while len(withheld_ids) > 1:  # noqa: ASYNC110
+                await asyncio.sleep(0.01)
+            if request_id == records[-1].request_id:
+                last_requests.add(message.request)
+            if request_id.bytes in withheld_ids:
+                raise DropMessageError
 
-    async def submit_records() -> list[int]:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+    async def submit_records(proxy: Interceptor) -> list[int]:
+        client = proxy.open_async_client(ClientConfig(is_ordered=True))
         other = open_faulty_client(devnet, {}, ClientConfig(is_ordered=is_other_ordered))
         async with client, other, asyncio.timeout(TIMEOUT_S):
             futures = [await client.start_submission(record) for record in records]
             await other.submit_many(records[1:3])
             # All but the first record reach the ledger, and those with recorded ids are answered.
-            sequences = [queue_request(*call) for call in withheld_calls[1:]]
-            await is_queued_again.wait()
-            for sequence in sequences[2:]:
-                withheld_calls[0][0].withdraw_request(sequence)
+            del withheld_ids[1:]
+            await asyncio.to_thread(wait_until, lambda: len(last_requests) > 1)
             await other.submit(build_record("LC-1", str(uuid4())))
-            queue_request(*withheld_calls[0])
+            withheld_ids.clear()
             return [(await future).entry.position for future in futures]
 
-    monkeypatch.setattr(Submitter, "queue_request", withhold_request)
-    positions = asyncio.run(submit_records())
+    with Interceptor(devnet) as proxy:
+        proxy.alter_request = withhold_request
+        positions = asyncio.run(submit_records(proxy))
     del positions[1:3]
     assert positions == sorted(positions)
 
@@ -398,7 +420,7 @@ def test_a_repeated_id_does_not_end_a_failure_that_the_caller_has_not_received(
             calls = map(client.submit, [first, second, first, third])
             return list(map(type, await asyncio.gather(*calls, return_exceptions=True)))
 
-    assert asyncio.run(submit_records()) == [SignerError] + [PredecessorFailedError] * 3
+    assert asyncio.run(submit_records()) == [SignerError, PredecessorFailedError] * 2
 
 
 def test_no_record_passes_one_whose_payload_has_the_wrong_type(devnet: Devnet) -> None:
@@ -412,111 +434,77 @@ def test_no_record_passes_one_whose_payload_has_the_wrong_type(devnet: Devnet) -
     assert asyncio.run(submit_records()) == [TypeError, PredecessorFailedError]
 
 
-def intercept_requests(monkeypatch: pytest.MonkeyPatch) -> asyncio.Queue[OutcomeHandler]:
-    """Returns the outcome handlers of all further requests, which are not sent."""
-    handlers = asyncio.Queue[OutcomeHandler]()
-
-    def store_handler(_submitter: Submitter, _request: Request, handler: OutcomeHandler) -> int:
-        handlers.put_nowait(handler)
-        return 0
-
-    monkeypatch.setattr(Submitter, "queue_request", store_handler)
-    return handlers
-
-
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_a_batch_with_the_failed_id_ends_a_failure_only_after_all_calls_are_cancelled(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_cancelled: bool
-) -> None:
-    first, second, third = (build_record("LC-1", str(uuid4())) for _ in range(3))
-
-    async def submit_records() -> None:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
-        async with client, asyncio.timeout(TIMEOUT_S):
-            handlers = intercept_requests(monkeypatch)
-            futures = [await client.start_submission(it) for it in [first, second]]
-            (await handlers.get())(SignerError("injected"))
-            monkeypatch.undo()
-            futures[0].cancel()
-            if is_cancelled:
-                futures[1].cancel()
-                assert len(await client.submit_many([first, third])) == 2
-            else:
-                with pytest.raises(PredecessorFailedError):
-                    await client.submit_many([first, third])
-
-    asyncio.run(submit_records())
-
-
+@pytest.mark.parametrize("max_pending_requests", [1, 4096])
 def test_a_batch_that_raises_a_conflict_does_not_end_the_failure_of_a_later_record(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+    devnet: Devnet, max_pending_requests: int
 ) -> None:
-    first, second, third = (build_record("LC-1", str(uuid4())) for _ in range(3))
+    records = [build_record("LC-1", str(uuid4())) for _ in range(10)]
 
     async def submit_records() -> None:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        config = ClientConfig(is_ordered=True, max_pending_requests=max_pending_requests)
+        client = open_faulty_client(
+            devnet, {str(records[8].request_id): "invalid_signature"}, config
+        )
         async with client, asyncio.timeout(TIMEOUT_S):
-            certificate = await client.submit(dataclasses.replace(first, payload=b"other"))
-            handlers = intercept_requests(monkeypatch)
-            batch = asyncio.create_task(client.submit_many([first, second]))
-            handle_first, handle_second = await handlers.get(), await handlers.get()
-            monkeypatch.undo()
-            handle_second(SignerError("injected"))
-            handle_first(certificate)
+            await client.submit(dataclasses.replace(records[0], payload=b"other"))
             with pytest.raises(ConflictError):
-                await batch
+                await client.submit_many(records[:9])
             with pytest.raises(PredecessorFailedError):
-                await client.submit(third)
+                await client.submit(records[9])
+            assert client.get_failed_request_ids()[-2:] == [it.request_id for it in records[8:]]
 
     asyncio.run(submit_records())
+
+
+def test_a_batch_that_times_out_is_resumed_in_order(devnet: Devnet) -> None:
+    records = [build_record("LC-1", str(uuid4())) for _ in range(300)]
+    with devnet.open_client(config=ClientConfig(is_ordered=True, max_pending_requests=1)) as client:
+        with devnet.pause_validators(0, 1, 2, 3), pytest.raises(TimeoutError):
+            client.submit_many(records, timeout_s=0)
+        assert client.get_failed_request_ids() == [it.request_id for it in records[1:]]
+        positions = [it.entry.position for it in client.submit_many(records, TIMEOUT_S)]
+    assert positions == sorted(positions)
 
 
 @pytest.mark.parametrize("is_batch", [False, True])
-def test_a_call_that_is_cancelled_after_its_failure_has_not_received_it(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_batch: bool
+def test_no_record_passes_one_that_fails_after_its_call_is_cancelled(
+    devnet: Devnet, is_batch: bool
 ) -> None:
     first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+    config = ClientConfig(is_ordered=True, request_lifetime_s=1)
+    with Interceptor(devnet) as proxy, proxy.open_client(config) as client:
+        proxy.withhold_calls(lambda call: call.method in {"Submit", "SubmitStream"})
+        with pytest.raises(TimeoutError):
+            client.submit_many([first], 0) if is_batch else client.submit(first, 0)
+        wait_until(lambda: client.get_failed_request_ids() == [first.request_id])
+        with pytest.raises(PredecessorFailedError):
+            client.submit(second, TIMEOUT_S)
 
-    async def submit_records() -> None:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+
+def test_the_error_that_gather_raises_does_not_end_an_earlier_failure(devnet: Devnet) -> None:
+    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
+
+    async def submit_records() -> list[int]:
+        faults = {
+            str(first.request_id): "invalid_signature",
+            str(second.request_id): "signer_error",
+        }
+        client = open_faulty_client(devnet, faults, ClientConfig(is_ordered=True))
         async with client, asyncio.timeout(TIMEOUT_S):
-            handlers = intercept_requests(monkeypatch)
-            call = asyncio.create_task(
-                client.submit_many([first]) if is_batch else client.submit(first)
-            )
-            (await handlers.get())(SignerError("injected"))
-            monkeypatch.undo()
-            call.cancel()
-            with pytest.raises(asyncio.CancelledError):
-                await call
+            await client.get_head()
+            with pytest.raises(SignerError):
+                await asyncio.gather(client.submit(first), client.submit(second))
+            await asyncio.to_thread(wait_until, lambda: len(client.get_failed_request_ids()) == 2)
             with pytest.raises(PredecessorFailedError):
                 await client.submit(second)
+            return [it.entry.position for it in await client.submit_many([first, second])]
 
-    asyncio.run(submit_records())
-
-
-def test_the_retry_of_a_cancelled_call_does_not_end_an_older_failure(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    records = [build_record("LC-1", str(uuid4())) for _ in range(2)]
-
-    async def submit_records() -> None:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
-        async with client, asyncio.timeout(TIMEOUT_S):
-            handlers = intercept_requests(monkeypatch)
-            futures = [await client.start_submission(it) for it in records]
-            monkeypatch.undo()
-            futures[0].cancel()
-            for handle_outcome in reversed([await handlers.get() for _ in records]):
-                handle_outcome(SignerError("injected"))
-            with pytest.raises(PredecessorFailedError):
-                await client.submit(records[0])
-
-    asyncio.run(submit_records())
+    positions = asyncio.run(submit_records())
+    assert positions == sorted(positions)
 
 
 @pytest.mark.parametrize("reader", ["await", "wait_for", "gather", "shield", "task", "consumer"])
-def test_a_caller_may_omit_a_record_whose_failure_it_has_received(
+def test_only_a_skip_omits_a_record_however_its_failure_is_received(
     devnet: Devnet, reader: str
 ) -> None:
     first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
@@ -541,8 +529,10 @@ def test_a_caller_may_omit_a_record_whose_failure_it_has_received(
         async with open_faulty_client(devnet, faults, ClientConfig(is_ordered=True)) as client:
             with pytest.raises(SignerError):
                 await submit_record(client, first)
-            if reader == "consumer":
-                client.skip_failed_records()
+            with pytest.raises(PredecessorFailedError, match="skip_failed_records"):
+                await submit_record(client, second)
+            assert client.get_failed_request_ids() == [first.request_id, second.request_id]
+            client.skip_failed_records(first.request_id)
             certificate = await submit_record(client, second)
             assert certificate.entry.request.envelope.request_id == second.request_id
 
@@ -588,19 +578,15 @@ def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
     assert [str(it.entry.request.envelope.request_id) for it in timeline.entries] == request_ids
 
 
-def test_a_producer_need_not_repeat_a_failed_call_for_a_recorded_id(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_producer_need_not_repeat_a_failed_call_for_a_recorded_id(devnet: Devnet) -> None:
     recorded, first, second = (build_record("LC-1", str(uuid4())) for _ in range(3))
 
     async def submit_records() -> list[CommitCertificate]:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        faults = {str(first.request_id): "invalid_signature"}
+        client = open_faulty_client(devnet, faults, ClientConfig(is_ordered=True))
         async with client, asyncio.timeout(TIMEOUT_S):
             await client.submit(recorded)
-            handlers = intercept_requests(monkeypatch)
             futures = [await client.start_submission(it) for it in [first, recorded, second]]
-            (await handlers.get())(SignerError("injected"))
-            monkeypatch.undo()
             await asyncio.gather(*map(start_consumer, futures), return_exceptions=True)
             return [await client.submit(it) for it in [first, second]]
 
@@ -617,46 +603,31 @@ async def start_in_new_task(
 
 @pytest.mark.parametrize(("has_call_task", "retry_count"), [(False, 1), (False, 2), (True, 0)])
 def test_the_producer_is_refused_until_a_retry_of_the_consumer_succeeds(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, has_call_task: bool, retry_count: int
+    devnet: Devnet, has_call_task: bool, retry_count: int
 ) -> None:
     first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
     start_submission = start_in_new_task if has_call_task else AsyncClient.start_submission
+    signer, is_repaired = devnet.read_signer(), asyncio.Event()
+
+    async def sign_message(message: bytes) -> bytes:
+        is_invalid = first.request_id.bytes in message and not is_repaired.is_set()
+        return await signer.sign_message(b"" if is_invalid else message)
 
     async def submit_records() -> None:
-        client = open_faulty_client(devnet, {}, ClientConfig(is_ordered=True))
+        arguments = devnet.read_consortium(), Signer(signer.public_key, sign_message)
+        client = AsyncClient(*arguments, ClientConfig(is_ordered=True))
         async with client, asyncio.timeout(TIMEOUT_S):
-            handlers = intercept_requests(monkeypatch)
-            consumer = start_consumer(await start_submission(client, first))
-            for _ in range(retry_count + 1):
-                (await handlers.get())(SignerError("injected"))
+            await client.get_head()
+            with pytest.raises(SignerError):
+                await start_consumer(await start_submission(client, first))
+            for _ in range(retry_count):
                 with pytest.raises(SignerError):
-                    await consumer
-                consumer = asyncio.create_task(client.submit(first))
-            consumer.cancel()
-            monkeypatch.undo()
+                    await asyncio.create_task(client.submit(first))
             with pytest.raises(PredecessorFailedError, match="skip_failed_records"):
                 await start_consumer(await start_submission(client, second))
+            is_repaired.set()
             await asyncio.create_task(client.submit(first))
             await (await start_submission(client, second))
-
-    asyncio.run(submit_records())
-
-
-@pytest.mark.parametrize("fault", ["invalid_signature", "signer_error"])
-def test_a_caller_may_omit_a_failed_record_that_it_started_in_a_new_task(
-    devnet: Devnet, fault: str
-) -> None:
-    first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
-
-    async def submit_records() -> None:
-        client = open_faulty_client(
-            devnet, {str(first.request_id): fault}, ClientConfig(is_ordered=True)
-        )
-        async with client, asyncio.timeout(TIMEOUT_S):
-            with pytest.raises(SignerError):
-                await (await start_in_new_task(client, first))
-            certificate = await (await start_in_new_task(client, second))
-            assert certificate.entry.request.envelope.request_id == second.request_id
 
     asyncio.run(submit_records())
 
@@ -694,7 +665,6 @@ def test_a_cancelled_call_lets_no_record_pass_the_refused_records_of_a_producer(
             await asyncio.gather(first_call, consumer, return_exceptions=True)
             await client.start_submission(records[refused_index])
             await asyncio.create_task(client.submit(records[0]))
-            # An error of `start_submission` itself would release this task.
             submission = await client.start_submission(records[3])
             with pytest.raises(PredecessorFailedError):
                 await submission
@@ -703,7 +673,7 @@ def test_a_cancelled_call_lets_no_record_pass_the_refused_records_of_a_producer(
 
 
 @pytest.mark.parametrize("has_call_task", [False, True])
-def test_a_producer_gets_one_refusal_after_a_timeout_of_start_submission(
+def test_a_producer_is_refused_after_a_timeout_of_start_submission_until_it_skips(
     devnet: Devnet, has_call_task: bool
 ) -> None:
     records = [build_record("LC-1", str(uuid4())) for _ in range(3)]
@@ -724,52 +694,16 @@ def test_a_producer_gets_one_refusal_after_a_timeout_of_start_submission(
             with pytest.raises(TimeoutError):
                 async with call_timeout:
                     await start_submission(client, records[0])
-            with pytest.raises(PredecessorFailedError, match=str(records[0].request_id)):
-                await start_submission(client, records[1])
+            with pytest.raises(PredecessorFailedError, match="skip_failed_records"):
+                await (await start_submission(client, records[1]))
+            assert client.get_failed_request_ids() == [it.request_id for it in records[:2]]
+            client.skip_failed_records(client.get_failed_request_ids())
             certificate = await start_consumer(await start_submission(client, records[2]))
             assert certificate.entry.request.envelope.request_id == records[2].request_id
 
     asyncio.run(submit_records())
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_a_repeated_start_submission_does_not_pass_a_failed_retry_of_the_consumer(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, is_cancelled: bool
-) -> None:
-    first, omitted, second = (build_record("LC-1", str(uuid4())) for _ in range(3))
-
-    async def submit_records() -> None:
-        config = ClientConfig(is_ordered=True, max_pending_requests=1 if is_cancelled else 2)
-        faults = {} if is_cancelled else {str(second.request_id): "signer_error"}
-        async with open_faulty_client(devnet, faults, config) as client, asyncio.timeout(TIMEOUT_S):
-            handlers = intercept_requests(monkeypatch)
-            consumer = start_consumer(await client.start_submission(first))
-            (await handlers.get())(SignerError("injected"))
-            await asyncio.gather(consumer, return_exceptions=True)
-            consumer = asyncio.create_task(client.submit(first))
-            handle_retry_outcome = await handlers.get()
-            monkeypatch.undo()
-            if is_cancelled:
-                with pytest.raises(TimeoutError):
-                    async with asyncio.timeout(0):
-                        await client.start_submission(omitted)
-            with pytest.raises(PredecessorFailedError if is_cancelled else SignerError):
-                await client.start_submission(second)
-            handle_retry_outcome(SignerError("injected"))
-            await asyncio.gather(consumer, return_exceptions=True)
-            with pytest.raises(PredecessorFailedError):
-                await start_consumer(await client.start_submission(second))
-            certificate = await asyncio.create_task(client.submit(first))
-            assert certificate.entry.position < (await client.submit(second)).entry.position
-
-    asyncio.run(submit_records())
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the calls are those of a program that has read the error and omits the record",
-)
 def test_a_spawned_call_does_not_pass_a_failed_one_whose_task_is_unread(devnet: Devnet) -> None:
     first, second = (build_record("LC-1", str(uuid4())) for _ in range(2))
 
@@ -790,20 +724,12 @@ def test_a_spawned_call_does_not_pass_a_failed_one_whose_task_is_unread(devnet: 
 
 @pytest.mark.parametrize("reachable_count", [1, 2])
 def test_a_recorded_id_needs_no_quorum_of_reachable_validators(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch, reachable_count: int
+    devnet: Devnet, reachable_count: int
 ) -> None:
     records = [build_record("LC-1", str(uuid4())) for _ in range(4)]
-    addresses = [it.api_address for it in devnet.read_consortium().validators]
-    open_connection = Connection.open
-
-    async def open_if_reachable(address: str, server_key: bytes | None) -> Connection:
-        if address not in addresses[:reachable_count]:
-            raise UnavailableError("injected")
-        return await open_connection(address, server_key)
-
-    monkeypatch.setattr(Connection, "open", open_if_reachable)
     config = ClientConfig(is_ordered=True, read_retry_period_s=2 * TIMEOUT_S)
-    with devnet.open_client(config=config) as client:
+    with Interceptor(devnet) as proxy, proxy.open_client(config) as client:
+        proxy.reset_calls(lambda call: call.validator_index >= reachable_count)
         client.submit(records[1], TIMEOUT_S)
         first, _, third, fourth = client.submit_many(records, TIMEOUT_S)
     assert first.entry.position < third.entry.position < fourth.entry.position

@@ -1,6 +1,5 @@
 """A reader has only the genesis file, and first asks a server that has missed a set change."""
 
-import asyncio
 import contextlib
 import json
 import re
@@ -10,15 +9,15 @@ import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
-from kiravale import Client, ClientConfig, CommitCertificate, Consortium, Evidence, Replica, Signer
-from kiravale._validator import ValidatorClient
+from interceptor import Call, Interceptor
+from kiravale import Client, ClientConfig, Consortium, Evidence, Replica, Signer
 from kiravale.encoding import parse_json
-from kiravale.v1.status_pb2 import PHASE_REPLICA
 from test_every_call import sign_conflicting_votes
 from test_members import search_console
 from test_reads import build_record, copy_genesis, rotate_key, wait_for_set
@@ -49,7 +48,7 @@ def run_ledger(directory: Path) -> Iterator[Ledger]:
         run_replica(devnet, "--genesis", gateway.genesis_path) as (replica, _),
     ):
         with devnet.open_client(config=ClientConfig(replica=replica)) as client:
-            wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+            wait_until(lambda: client.get_status().phase == "replica")
         gateway.dead_connection_count = gateway.refused_connection_count = 1 << 62
         yield Ledger(devnet, replica)
 
@@ -189,23 +188,15 @@ def test_status_learns_rotated_keys_if_only_an_outdated_validator_answers(
     assert len(Consortium.read_files(gateway.genesis_path).committees) == 5
 
 
-def test_evidence_is_verified_in_a_set_that_the_first_server_lacks(
-    rotated_ledger: Ledger, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    devnet, run_set_query = rotated_ledger.devnet, ValidatorClient.run_set_query
-    consortium = Consortium.read_files(copy_genesis(devnet.genesis_path, tmp_path / "reader"))
-    first_change = json.loads((devnet.directory / "validator-sets.json").read_text())["changes"][0]
+def test_evidence_is_verified_in_a_set_that_the_first_server_lacks(rotated_ledger: Ledger) -> None:
+    async def reveal_first_change(call: Call, response: Any) -> None:
+        if call.method == "GetSetChanges" and not call.requests[0].ByteSize():
+            del response.changes[1:]
 
-    async def reveal_first_change(server: ValidatorClient) -> None:
-        if len(consortium.committees) == 1:
-            consortium.add_changes(0, [parse_json(CommitCertificate, json.dumps(first_change))])
-        elif server.validator not in consortium.committees[0].validators:
-            await run_set_query(server)
-        else:
-            await asyncio.Event().wait()
-
+    devnet = rotated_ledger.devnet
     signer = Signer.read_key_file(devnet.directory / "validator-3/validator.key")
-    evidence = parse_json(Evidence, sign_conflicting_votes(signer, consortium.ledger_id))
-    monkeypatch.setattr(ValidatorClient, "run_set_query", reveal_first_change)
-    with Client(consortium, devnet.read_signer()) as client:
-        assert client.submit_evidence(evidence)
+    text = sign_conflicting_votes(signer, devnet.read_consortium().ledger_id)
+    with Interceptor(devnet) as proxy, proxy.open_client() as client:
+        proxy.alter_response = reveal_first_change
+        assert client.submit_evidence(parse_json(Evidence, text))
+    assert proxy.altered_message_count

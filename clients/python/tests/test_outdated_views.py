@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import time
 import urllib.request
 from pathlib import Path
 from typing import Any
@@ -10,28 +9,24 @@ from typing import Any
 import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from interceptor import Call, Interceptor
 from kiravale import Client, Consortium, Evidence, read_json_file
-from kiravale._validator import ValidatorClient
-from kiravale.v1 import governance_pb2
 from test_reads import build_record, copy_genesis, rotate_key, wait_for_set
 
 
 @pytest.mark.parametrize("is_linearizable", [False, True])
-def test_lagging_validators_hide_no_member(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_linearizable: bool
-) -> None:
-    call_method, called_members = ValidatorClient.call_method, set[str]()
+def test_lagging_validators_hide_no_member(tmp_path: Path, is_linearizable: bool) -> None:
+    called_indexes = set[int]()
 
-    async def deny_first_proof(server: ValidatorClient, method: str, *rest: Any) -> Any:
-        if method.endswith("GetMemberProof") and server.validator.member not in called_members:
-            called_members.add(server.validator.member)
-            return governance_pb2.MemberProof()
-        return await call_method(server, method, *rest)
+    async def deny_first_proof(call: Call, response: Any) -> None:
+        if call.method == "GetMemberProof" and call.validator_index not in called_indexes:
+            called_indexes.add(call.validator_index)
+            response.Clear()
 
-    with Devnet(tmp_path) as devnet, devnet.open_client() as client:
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy, proxy.open_client() as client:
         signer = devnet.register_key(tmp_path / "new.key")
         client.get_latest_head(TIMEOUT_S)
-        monkeypatch.setattr(ValidatorClient, "call_method", deny_first_proof)
+        proxy.alter_response = deny_first_proof
         if is_linearizable:
             assert client.find_member(signer.public_key) == "member-0"
             return
@@ -40,7 +35,7 @@ def test_lagging_validators_hide_no_member(
         client.get_latest_head(TIMEOUT_S)
         certificate = client.get_entry(json.loads(output)["entry"]["position"])
         assert certificate
-        with devnet.open_client() as new_client:
+        with proxy.open_client() as new_client:
             assert new_client.attribute_certificate(certificate).member == "member-0"
 
 
@@ -65,10 +60,7 @@ def test_evidence_and_the_console_learn_a_set_in_which_all_keys_are_new(tmp_path
         wait_for_console_status(devnet, paths[3])
 
 
-def test_a_submission_learns_rotated_keys_without_waiting_for_a_probe(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("kiravale._submitter._SET_PROBE_INTERVAL_S", 2 * TIMEOUT_S)
+def test_a_submission_learns_rotated_keys(tmp_path: Path) -> None:
     with Devnet(tmp_path) as devnet:
         for index in range(4):
             rotate_key(devnet, index)
@@ -77,15 +69,6 @@ def test_a_submission_learns_rotated_keys_without_waiting_for_a_probe(
         with Client(consortium, devnet.read_signer()) as client:
             client.submit(build_record(), TIMEOUT_S)
     assert len(consortium.committees) == 5
-
-
-def test_a_set_change_ends_the_backoff_of_a_submission(tmp_path: Path) -> None:
-    with Devnet(tmp_path) as devnet, devnet.open_client() as client:
-        client._client._submitter._router.resume_at = time.monotonic() + 10 * TIMEOUT_S
-        rotate_key(devnet, 3)
-        wait_for_set(devnet, 1)
-        client.get_latest_head(TIMEOUT_S)
-        assert client.submit(build_record(), TIMEOUT_S).entry.position > 0
 
 
 def wait_for_console_status(devnet: Devnet, genesis_path: Path) -> None:

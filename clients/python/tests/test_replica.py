@@ -1,13 +1,14 @@
 """Reads through a read replica that works, lags or is down."""
 
 import asyncio
+import base64
 import contextlib
 import itertools
 import json
-import re
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,7 +17,6 @@ import pytest
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
 from kiravale import (
-    AsyncClient,
     ClientConfig,
     EntryKind,
     FormatError,
@@ -25,7 +25,7 @@ from kiravale import (
     Signer,
     UnavailableError,
 )
-from kiravale.v1.status_pb2 import PHASE_REPLICA, PHASE_STARTING
+from kiravale.crypto import build_statement
 from test_reads import rotate_key, wait_for_set
 
 
@@ -53,7 +53,7 @@ def test_reads_use_the_replica_and_fail_over_to_validators(devnet: Devnet) -> No
         run_replica(devnet) as (replica, process),
         devnet.open_client(config=ClientConfig(replica=replica)) as client,
     ):
-        wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+        wait_until(lambda: client.get_status().phase == "replica")
         first = client.submit(build_record(), TIMEOUT_S).entry
         client.get_latest_head(TIMEOUT_S)
         wait_until(lambda: client.get_status().entry_count > first.position)
@@ -79,21 +79,40 @@ def test_only_a_server_that_hears_a_quorum_refuses_an_unknown_key_finally(tmp_pa
     with Devnet(tmp_path) as devnet, run_replica(devnet) as (replica, _):
         devnet.run_command("keygen", key_path := tmp_path / "unknown.key")
         consortium, signer = devnet.read_consortium(), Signer.read_key_file(key_path)
+        validator = consortium.validators[0]
 
-        async def read_status_codes() -> set[str]:
-            async with AsyncClient(consortium, signer, ClientConfig(replica=replica)) as client:
-                session = client._reader.session
-                assert session.replica
-                servers = [consortium.validators[0], session.replica]
-                calls = [session.select_validator(it).get_status() for it in servers]
-                errors = await asyncio.gather(*calls, return_exceptions=True)
-            return {"".join(re.findall(r"gRPC status '(\d+)'", str(it))) for it in errors}
+        def read_status_code(address: str, server_key: bytes) -> bytes:
+            claims = signer.public_key + int(1000 * (time.time() + 600)).to_bytes(8, "little")
+            message = build_statement(
+                "kiravale/access-token/v1", consortium.ledger_id, server_key + claims
+            )
+            token = base64.urlsafe_b64encode(
+                b"\1" + claims + asyncio.run(signer.sign_message(message))
+            )
+            command = [
+                "curl",
+                "-skf",
+                "--noproxy",
+                "*",
+                "-w%{http_code}",
+                "--oauth2-bearer",
+                token.decode(),
+            ]
+            return subprocess.run(
+                [*command, f"https://{address}/v1/status"], capture_output=True
+            ).stdout
 
-        unauthenticated, unavailable = {"16"}, {"14"}
-        wait_until(lambda: asyncio.run(read_status_codes()) == unauthenticated)
+        def read_status_codes() -> set[bytes]:
+            return {
+                read_status_code(validator.api_address, validator.public_key),
+                read_status_code(replica.address, replica.public_key),
+            }
+
+        unauthenticated, unavailable = {b"401"}, {b"503"}
+        wait_until(lambda: read_status_codes() == unauthenticated)
         with devnet.pause_validators(1, 2, 3):
-            wait_until(lambda: asyncio.run(read_status_codes()) == unavailable)
-        wait_until(lambda: asyncio.run(read_status_codes()) == unauthenticated)
+            wait_until(lambda: read_status_codes() == unavailable)
+        wait_until(lambda: read_status_codes() == unauthenticated)
 
 
 def test_a_replica_serves_nothing_while_its_auditor_is_suspended(tmp_path: Path) -> None:
@@ -103,11 +122,11 @@ def test_a_replica_serves_nothing_while_its_auditor_is_suspended(tmp_path: Path)
         devnet.open_client(config=ClientConfig(replica=replica)) as client,
     ):
         name = json.loads(devnet.genesis_path.read_text())["auditors"][0]["name"]
-        wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+        wait_until(lambda: client.get_status().phase == "replica")
         devnet.pass_proposal("propose", "suspend-auditor", name)
-        wait_until(lambda: client.get_status().phase == PHASE_STARTING)
+        wait_until(lambda: client.get_status().phase == "starting")
         devnet.pass_proposal("propose", "reinstate-auditor", name)
-        wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+        wait_until(lambda: client.get_status().phase == "replica")
 
 
 def test_a_replica_that_missed_key_rotations_detects_its_suspension(tmp_path: Path) -> None:
@@ -123,22 +142,22 @@ def test_a_replica_that_missed_key_rotations_detects_its_suspension(tmp_path: Pa
             for member_index in [1, 2]:
                 devnet.run_governance(member_index, "approve", json.loads(output)["proposal"])
 
-        def has_phase(phase: int) -> bool:
+        def has_phase(phase: str) -> bool:
             try:
                 return client.get_status().phase == phase
             except UnavailableError:
                 return False
 
-        wait_until(lambda: has_phase(PHASE_REPLICA))
+        wait_until(lambda: has_phase("replica"))
         process.send_signal(signal.SIGSTOP)
         pass_proposal("suspend-auditor")
         for index in range(3):
             rotate_key(devnet, index)
             wait_for_set(devnet, index + 1)
         process.send_signal(signal.SIGCONT)
-        wait_until(lambda: has_phase(PHASE_STARTING))
+        wait_until(lambda: has_phase("starting"))
         pass_proposal("reinstate-auditor")
-        wait_until(lambda: has_phase(PHASE_REPLICA))
+        wait_until(lambda: has_phase("replica"))
 
 
 def test_refusals_of_servers_without_validator_keys_do_not_stop_a_replica(
@@ -150,13 +169,13 @@ def test_refusals_of_servers_without_validator_keys_do_not_stop_a_replica(
             gateway = stack.enter_context(Gateway(source, tmp_path))
             replica, _ = stack.enter_context(run_replica(source, "--genesis", gateway.genesis_path))
             client = stack.enter_context(source.open_client(config=ClientConfig(replica=replica)))
-            wait_until(lambda: client.get_status().phase == PHASE_REPLICA)
+            wait_until(lambda: client.get_status().phase == "replica")
         addresses = [it.api_address for it in devnet.read_consortium().validators]
         gateway.upstream_addresses = dict(enumerate(addresses))
         # That covers four polls of each address.
         expected_count = gateway.connection_count + 100
         wait_until(lambda: gateway.connection_count >= expected_count)
-        assert client.get_status().phase == PHASE_REPLICA
+        assert client.get_status().phase == "replica"
 
 
 def test_a_replica_key_in_hexadecimal_is_refused() -> None:

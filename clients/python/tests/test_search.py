@@ -10,6 +10,7 @@ from uuid import uuid4
 import pytest
 
 from devnet import TIMEOUT_S, Devnet, wait_until
+from interceptor import Call, Interceptor
 from kiravale import (
     CertifiedHead,
     Client,
@@ -21,7 +22,6 @@ from kiravale import (
     Signer,
     format_json,
 )
-from kiravale._validator import ValidatorClient
 from kiravale.crypto import build_statement
 from kiravale.encoding import decode_binary, encode_binary
 from kiravale.receipt import RECEIPT_TAG, Receipt, SearchContent
@@ -80,22 +80,22 @@ def test_a_subscription_filters_by_kind_and_by_member_with_later_keys(
         expected += [submit_each_kind(Signer.read_key_file(key_path))]
         assert next(entries) == expected[1]
         assert list(itertools.islice(subscribe(), 2)) == expected
-        with pytest.raises(ValueError, match="unknown name"):
+        with pytest.raises(ValueError, match="no member has the name"):
             next(auditor.subscribe(0, members=["Nobody"]))
 
 
-def edit_entries(devnet: Devnet, _: pytest.MonkeyPatch) -> None:
+def edit_entries(devnet: Devnet, _: Interceptor) -> None:
     devnet.inject_faults(0, {"false_history": {"start": 0}})
 
 
-def omit_entries(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+def omit_entries(devnet: Devnet, proxy: Interceptor) -> None:
     """Replaces the timelines of validator 0 by empty ones under its signature."""
-    call_method, ledger_id = ValidatorClient.call_method, devnet.read_consortium().ledger_id
+    ledger_id = devnet.read_consortium().ledger_id
     signer = Signer.read_key_file(devnet.directory / "validator-0/validator.key")
 
-    async def call_and_omit(client: ValidatorClient, method: str, query: Any, *rest: Any) -> Any:
-        response = await call_method(client, method, query, *rest)
-        if method.endswith("GetTimeline") and client.validator.public_key == signer.public_key:
+    async def empty_timeline(call: Call, response: Any) -> None:
+        if (call.method, call.validator_index) == ("GetTimeline", 0):
+            (query,) = call.requests
             del response.positions[:], response.entries[:]
             search = SearchContent(
                 query.trade_id, query.start_position, response.end_position, (), ()
@@ -105,29 +105,25 @@ def omit_entries(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
             )
             statement = build_statement(RECEIPT_TAG, ledger_id, encode_binary(receipt))
             response.receipt_signature = await signer.sign_message(statement)
-        return response
 
-    monkeypatch.setattr(ValidatorClient, "call_method", call_and_omit)
+    proxy.alter_response = empty_timeline
 
 
 @pytest.mark.parametrize("falsify_timelines", [edit_entries, omit_entries])
 def test_a_false_timeline_is_corrected_and_its_signer_is_convicted(
     tmp_path: Path,
-    monkeypatch: pytest.MonkeyPatch,
-    falsify_timelines: Callable[[Devnet, pytest.MonkeyPatch], None],
+    falsify_timelines: Callable[[Devnet, Interceptor], None],
 ) -> None:
-    with Devnet(tmp_path) as devnet:
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
         with devnet.open_client() as client:
             entries = submit_records(
                 client, [Record(EntryKind.LETTER_OF_CREDIT, "LC-1", b"x") for _ in range(3)]
             )
-        falsify_timelines(devnet, monkeypatch)
+        falsify_timelines(devnet, proxy)
         found_evidence: list[Evidence] = []
 
         def read_timeline() -> bool:
-            with devnet.open_client(
-                config=ClientConfig(on_evidence=found_evidence.append)
-            ) as client:
+            with proxy.open_client(ClientConfig(on_evidence=found_evidence.append)) as client:
                 client.get_latest_head(TIMEOUT_S)
                 assert [it.entry for it in client.get_timeline("LC-1").entries] == entries
             return bool(found_evidence)

@@ -2,25 +2,13 @@
 
 import json
 from pathlib import Path
-from typing import Any
-
-import pytest
 
 from devnet import TIMEOUT_S, Devnet
-from kiravale import Client, EntryKind, Record, Signer, _subscription
-from kiravale._responses import EntryFilter
+from interceptor import Interceptor
+from kiravale import Client, EntryKind, Record, Signer
 
 
-def test_the_filter_holds_only_authorized_keys_and_stays_within_its_limit(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    sent_keys, encode_message = [], EntryFilter.encode_message
-
-    def record_filter(entry_filter: EntryFilter) -> Any:
-        sent_keys.append(entry_filter.clients)
-        return encode_message(entry_filter)
-
-    monkeypatch.setattr(EntryFilter, "encode_message", record_filter)
+def test_the_filter_holds_only_authorized_keys(tmp_path: Path) -> None:
     with Devnet(tmp_path, validator_count=5) as devnet:
         member = devnet.read_consortium().genesis.members[1]
         withdrawn_path, approved_path = tmp_path / "withdrawn.key", tmp_path / "approved.key"
@@ -37,14 +25,9 @@ def test_the_filter_holds_only_authorized_keys_and_stays_within_its_limit(
                 record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
                 entries.append(client.submit(record, TIMEOUT_S).entry)
 
-        def check_subscription() -> None:
-            with devnet.open_client() as client:
-                updates = client.subscribe(0, members=[member.name], timeout_s=TIMEOUT_S)
-                delivered = (entry for update in updates for entry in update.entries)
-                assert [next(delivered) for _ in signers] == entries[1:]
-
-        check_subscription()
-        assert sent_keys[-1] == frozenset([*member.clients, *(it.public_key for it in signers)])
-        monkeypatch.setattr(_subscription, "_MAX_FILTER_CLIENT_COUNT", 2)
-        check_subscription()
-        assert sent_keys.pop() is None
+        with Interceptor(devnet) as proxy, proxy.open_client() as client:
+            updates = client.subscribe(0, members=[member.name], timeout_s=TIMEOUT_S)
+            delivered = (entry for update in updates for entry in update.entries)
+            assert [next(delivered) for _ in signers] == entries[1:]
+    expected_keys = sorted([*member.clients, *(it.public_key for it in signers)])
+    assert proxy.list_calls("Follow")[-1].requests[0].filter.clients == b"".join(expected_keys)

@@ -5,28 +5,28 @@ import contextlib
 import dataclasses
 import multiprocessing
 import pickle
-from collections import Counter
+import socket
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 from devnet import TIMEOUT_S, Devnet
+from interceptor import Call, Interceptor, ResetCallError
 from kiravale import (
     AsyncClient,
     ClientConfig,
     ClosedError,
     CommitCertificate,
     ConflictError,
+    Consortium,
     EntryKind,
     ExpiredError,
     FormatError,
-    KiravaleError,
     Record,
     Signer,
 )
-from kiravale._grpc import Connection
-from kiravale._submitter import Submitter
-from kiravale._validator import ValidatorClient
+from kiravale.request import Request
 
 
 def build_record(trade_id: str = "LC-1") -> Record:
@@ -37,81 +37,96 @@ def open_client(devnet: Devnet, **options: Any) -> AsyncClient:
     return AsyncClient(devnet.read_consortium(), devnet.read_signer(), ClientConfig(**options))
 
 
-def test_a_record_that_only_validators_find_malformed_fails_alone(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # As with an interpreter whose Unicode tables are older than the validators'.
-    monkeypatch.setattr("kiravale.client.check_trade_id", lambda _: None)
+def test_a_record_that_only_validators_find_malformed_fails_alone(devnet: Devnet) -> None:
+    async def denormalize_trade_id(call: Call, message: Any) -> None:
+        """As with a client whose Unicode tables are older than the validators'."""
+        if call.method in {"Submit", "SubmitStream"} and b"LC-nfc" in message.request:
+            request = Request.decode_bytes(message.request)
+            envelope = dataclasses.replace(request.envelope, trade_id="e\u0301")
+            signature = await devnet.read_signer().sign_message(envelope.get_signing_message())
+            message.request = Request(envelope, signature, request.payload).encode_bytes()
 
-    async def submit_records() -> None:
-        client = open_client(devnet, response_timeout_s=TIMEOUT_S)
+    async def submit_records(proxy: Interceptor) -> None:
+        client = proxy.open_async_client(ClientConfig(response_timeout_s=TIMEOUT_S))
         async with client, asyncio.timeout(TIMEOUT_S):
             await client.submit(build_record())
-            stream = client._submitter._current
-            rejected = await client.start_submission(build_record("e\u0301"))
+            rejected = await client.start_submission(build_record("LC-nfc"))
             await client.submit(build_record())
             with pytest.raises(FormatError, match="trade_id"):
                 await rejected
-            assert client._submitter._current is stream
 
-    asyncio.run(submit_records())
+    with Interceptor(devnet) as proxy:
+        proxy.alter_request = denormalize_trade_id
+        asyncio.run(submit_records(proxy))
+    assert len(proxy.list_calls("SubmitStream")) == 1
 
 
 def test_a_cancelled_submission_counts_as_pending_until_its_outcome(devnet: Devnet) -> None:
     async def submit_records() -> None:
         async with open_client(devnet, max_pending_requests=1) as client:
-            for _ in range(3):
-                submission = client.start_submission(build_record())
-                (await asyncio.wait_for(submission, TIMEOUT_S)).cancel()
-                assert len(client._submitter._jobs) <= 1
+            with devnet.pause_validators(0, 1, 2, 3):
+                (await client.start_submission(build_record())).cancel()
+                second = asyncio.create_task(client.start_submission(build_record()))
+                assert await asyncio.wait([second], timeout=1) == (set(), {second})
+            async with asyncio.timeout(TIMEOUT_S):
+                await (await second)
 
     asyncio.run(submit_records())
 
 
-def test_many_expired_requests_share_their_lookups(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("has_faulty_validator", [False, True])
+def test_many_expired_requests_share_their_lookups_which_count_each_validator_once(
+    devnet: Devnet, has_faulty_validator: bool
 ) -> None:
-    records = [build_record() for _ in range(500)]
+    records, denial_count = [build_record() for _ in range(500)], 0
     with devnet.open_client() as first_client:
         first_client.submit_many(records[::100], TIMEOUT_S)
-    call_method, call_counts = ValidatorClient.call_method, Counter[str]()
 
-    async def count_call(client: ValidatorClient, method: str, *rest: Any) -> Any:
-        call_counts[method] += 1
-        return await call_method(client, method, *rest)
+    async def alter_response(call: Call, response: Any) -> None:
+        """Validator 0 denies every id, and the others fail until it has done so twice."""
+        nonlocal denial_count
+        if (call.method, call.validator_index) == ("FindRequests", 0):
+            response.expires_at_ms[:] = [0] * len(response.expires_at_ms)
+            denial_count += 1
+        elif call.method == "FindRequests" and denial_count < 2:
+            raise ResetCallError
 
-    monkeypatch.setattr(ValidatorClient, "call_method", count_call)
-    # As in an outage, the requests expire unsent.
-    monkeypatch.setattr(Submitter, "_send_requests", lambda _: None)
-
-    async def submit_records() -> list[CommitCertificate | BaseException]:
-        client = open_client(devnet, request_lifetime_s=-11)
+    async def submit_records(proxy: Interceptor) -> list[CommitCertificate | BaseException]:
+        client = proxy.open_async_client(ClientConfig(request_lifetime_s=0))
         async with client, asyncio.timeout(TIMEOUT_S):
-            return await asyncio.gather(*map(client.submit, records), return_exceptions=True)
+            with devnet.pause_validators(0, 1, 2, 3):
+                futures = [await client.start_submission(record) for record in records]
+            return await asyncio.gather(*futures, return_exceptions=True)
 
-    outcome_types = list(map(type, asyncio.run(submit_records())))
+    with Interceptor(devnet) as proxy:
+        # As in an outage, the requests expire unsent.
+        proxy.withhold_calls(lambda call: call.method in {"Submit", "SubmitStream"})
+        if has_faulty_validator:
+            proxy.alter_response = alter_response
+        outcome_types = list(map(type, asyncio.run(submit_records(proxy))))
     assert outcome_types == ([CommitCertificate] + [ExpiredError] * 99) * 5
-    assert call_counts.total() < 100
+    assert denial_count >= 2 if has_faulty_validator else len(proxy.calls) < 100
 
 
-def test_close_ends_a_connection_that_is_being_opened(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    client, open_connection = open_client(devnet, response_timeout_s=TIMEOUT_S), Connection.open
-    connections = []
+def test_close_ends_a_connection_that_is_being_opened(devnet: Devnet, tmp_path: Path) -> None:
+    async def close_during_handshake(listener: socket.socket) -> None:
+        client = AsyncClient(Consortium.read_files(tmp_path / "genesis.json"), devnet.read_signer())
+        read = asyncio.create_task(client.get_head())
+        with (await asyncio.to_thread(listener.accept))[0] as connection:
+            await client.close()
+            # It raises `BlockingIOError` if the connection is still open.
+            while connection.recv(4096, socket.MSG_DONTWAIT):
+                pass
+        with pytest.raises(ClosedError):
+            await read
 
-    async def open_and_close_client(address: str, server_key: bytes) -> Connection:
-        connections.append(await open_connection(address, server_key))
-        await client.close()
-        return connections[-1]
-
-    async def read_head() -> None:
-        with pytest.raises(KiravaleError):
-            await client.get_head()
-        assert [bool(connection.error) for connection in connections] == [True]
-
-    monkeypatch.setattr(Connection, "open", open_and_close_client)
-    asyncio.run(read_head())
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = devnet.read_consortium().validators[0].api_address
+        text = devnet.genesis_path.read_text().replace(
+            address, "{}:{}".format(*listener.getsockname())
+        )
+        (tmp_path / "genesis.json").write_text(text)
+        asyncio.run(close_during_handshake(listener))
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
@@ -139,10 +154,7 @@ def test_a_conflict_survives_pickling(devnet: Devnet) -> None:
     devnet.read_consortium().verify_certificate(copy.certificate)
 
 
-def test_a_follower_outlasts_an_outage_of_its_signer(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("kiravale._follower._CHECK_INTERVAL_S", 0.1)
+def test_a_follower_outlasts_an_outage_of_its_signer(devnet: Devnet) -> None:
     signer, signatures, has_failed = devnet.read_signer(), list[bytes](), asyncio.Event()
 
     async def sign_once(message: bytes) -> bytes:

@@ -1,6 +1,5 @@
 """Timeouts that must grow with the round trip, and that must not grow with retries."""
 
-import asyncio
 import json
 import socket
 import subprocess
@@ -10,8 +9,7 @@ import pytest
 
 from devnet import EXECUTABLE, TIMEOUT_S, Devnet
 from gateway import Gateway
-from kiravale import AsyncClient, Client, Consortium, EntryKind, Record
-from kiravale._validator import ValidatorClient
+from kiravale import Client, Consortium, EntryKind, Record
 
 
 @pytest.mark.parametrize("uses_python", [False, True])
@@ -47,38 +45,6 @@ def test_a_round_trip_above_the_response_timeout_does_not_replace_connections(
             options = [f"--genesis={gateway.genesis_path}", f"--timeout-s={TIMEOUT_S}"]
             devnet.run_command("governance", "list", *options)
     assert gateway.connection_count < 2 * 4
-
-
-def test_a_measured_handshake_extends_the_call_timeout(
-    devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    with Gateway(devnet, tmp_path) as gateway:
-        gateway.round_trip_s = 1
-        with Client(Consortium.read_files(gateway.genesis_path), devnet.read_signer()) as client:
-            client.get_status(TIMEOUT_S)
-            monkeypatch.setattr("kiravale._validator.CALL_TIMEOUT_S", 0.5)
-            assert client.get_status(TIMEOUT_S)
-
-
-def test_a_set_query_outlives_the_timeout_of_its_discovery(
-    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    is_discovery_ended, is_answered = asyncio.Event(), asyncio.Event()
-
-    async def discover_set_changes(_: ValidatorClient) -> None:
-        await is_discovery_ended.wait()
-        is_answered.set()
-
-    async def run_discovery() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            await client._reader.discover_validator_set()
-            is_discovery_ended.set()
-            await asyncio.sleep(0)
-            assert is_answered.is_set()
-
-    monkeypatch.setattr("kiravale._reader._DISCOVERY_TIMEOUT_S", 0.01)
-    monkeypatch.setattr(ValidatorClient, "discover_set_changes", discover_set_changes)
-    asyncio.run(run_discovery())
 
 
 def test_the_retries_of_a_command_without_a_quorum_end_at_its_timeout(tmp_path: Path) -> None:

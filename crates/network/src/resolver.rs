@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::{io, process, thread};
 
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -19,8 +19,10 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// so an outdated address can only fail.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The validator sets and the configuration bound the number of hosts.
-static HOSTS: Mutex<BTreeMap<String, watch::Sender<HostState>>> = Mutex::new(BTreeMap::new());
+/// The validator sets and the configuration bound the number of hosts. Each key includes the process id,
+/// because a forked child, as of a Python program, lacks the thread of its parent's look-up.
+static HOSTS: Mutex<BTreeMap<(u32, String), watch::Sender<HostState>>> =
+    Mutex::new(BTreeMap::new());
 
 #[derive(Default)]
 struct HostState {
@@ -63,8 +65,8 @@ async fn resolve_host(host: &str) -> io::Result<Vec<SocketAddr>> {
 
 /// Starts a look-up of `host`, unless one is running or has just finished.
 fn refresh_host(host: &str) -> io::Result<watch::Receiver<HostState>> {
-    let sender =
-        HOSTS.lock().expect("no holder panics").entry(host.to_owned()).or_default().clone();
+    let key = (process::id(), host.to_owned());
+    let sender = HOSTS.lock().expect("no holder panics").entry(key).or_default().clone();
     let mut result = Ok(());
     sender.send_if_modified(|state| {
         let is_outdated = state.finished_at.is_none_or(|it| it.elapsed() >= REFRESH_INTERVAL);

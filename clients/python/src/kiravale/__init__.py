@@ -1,11 +1,9 @@
 """Client and offline verifier for the Kiravale ledger. docs/python.md is its manual."""
 
-from kiravale._responses import EntryRange
-from kiravale._subscription import SubscriptionUpdate
-from kiravale._timeline import Timeline
 from kiravale.certificate import CommitCertificate
-from kiravale.client import AsyncClient, ClientConfig, Replica
+from kiravale.client import AsyncClient
 from kiravale.committee import CertifiedHead
+from kiravale.config import ClientConfig, Replica
 from kiravale.consortium import Consortium
 from kiravale.encoding import format_json, parse_json, read_json_file
 from kiravale.errors import (
@@ -23,11 +21,14 @@ from kiravale.errors import (
 )
 from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
+from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.subscription import AsyncSubscription, Subscription
 from kiravale.sync_client import Client
 
 __all__ = [
     "AsyncClient",
+    "AsyncSubscription",
     "CertifiedHead",
     "Client",
     "ClientConfig",
@@ -47,11 +48,13 @@ __all__ = [
     "Replica",
     "Signer",
     "SignerError",
+    "Subscription",
     "SubscriptionUpdate",
     "Timeline",
     "UnauthorizedError",
     "UnavailableError",
     "UnknownValidatorSetError",
+    "ValidatorStatus",
     "VerificationError",
     "format_json",
     "parse_json",

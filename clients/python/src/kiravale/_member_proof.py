@@ -9,7 +9,7 @@ from kiravale.errors import VerificationError
 from kiravale.request import Entry, EntryKind
 
 #: The version and the variant index of a governance entry.
-_PROPOSE, _APPROVE, _WITHDRAW = bytes([1, 0]), bytes([1, 1]), bytes([1, 2])
+_PROPOSE, _APPROVE = bytes([1, 0]), bytes([1, 1])
 #: The variant indexes of actions. Each begins with a name, and those that register a key continue
 #: with that key.
 _REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _ADD_VALIDATOR, _REMOVE_VALIDATOR = 0, 2, 4, 5
@@ -21,8 +21,6 @@ class MemberProofVerifier:
     def __init__(self, find_initial_member: Callable[[bytes], str | None]) -> None:
         self._find_initial_member = find_initial_member
         self._members: dict[bytes, str] = {}
-        #: The client keys that the entries have authorized, in order, each after its member.
-        self.client_keys: list[tuple[str, bytes]] = []
         #: The encoded action, the proposer and the approving members, by proposal id.
         self._proposals: dict[bytes, tuple[bytes, str, set[str]]] = {}
         self._removals: set[tuple[Committee, str]] = set()
@@ -30,21 +28,6 @@ class MemberProofVerifier:
 
     def find_member(self, key: bytes) -> str | None:
         return self._find_initial_member(key) or self._members.get(key)
-
-    def replay_entry(self, entry: Entry, committee: Committee) -> None:
-        """Like `apply_entry`, for a caller that passes every governance entry of the ledger.
-
-        It ignores the entries that it has seen, and those that authorize nothing.
-        """
-        envelope, payload = entry.request.envelope, entry.request.payload
-        if envelope.kind != EntryKind.GOVERNANCE or entry.position < self._next_position:
-            return
-        prefix, body = payload[:2], payload[2:]
-        if prefix in (_PROPOSE, _APPROVE):
-            self.apply_entry(entry, committee)
-        elif prefix == _WITHDRAW and self._proposals[body][1] == self.find_member(envelope.client):
-            del self._proposals[body]
-        self._next_position = entry.position + 1
 
     def apply_entry(self, entry: Entry, committee: Committee) -> None:
         """`committee` is the validator set at the entry's height."""
@@ -79,8 +62,6 @@ class MemberProofVerifier:
         variant, member, key = decode_action(action)
         if key:
             self._members[key] = member
-            if variant == _REGISTER_CLIENT:
-                self.client_keys.append((member, key))
         elif variant == _REMOVE_VALIDATOR:
             self._removals.add((committee, member))
 

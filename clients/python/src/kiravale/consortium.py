@@ -1,16 +1,14 @@
 """The root of trust of a client or an offline verifier: the genesis file and the set changes."""
 
 import copy
-import threading
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from hashlib import sha256
 from pathlib import Path
 from typing import Annotated, Self
 
 from kiravale._member_proof import MemberProofVerifier
 from kiravale.certificate import CommitCertificate
-from kiravale.committee import CertifiedHead, Committee, Header, Validator, ValidatorKeys
+from kiravale.committee import CertifiedHead, Committee, Validator, ValidatorKeys
 from kiravale.encoding import U8, U64, FilePath, FixedBytesCodec, decode_binary, read_json_file
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.genesis import MEMBER_COUNT_RANGE, Genesis
@@ -72,7 +70,6 @@ class Consortium:
             for key in (member.validator.public_key, member.governance_key, *member.clients)
         }
         self._member_proofs: dict[bytes, tuple[str, tuple[CommitCertificate, ...]]] = {}
-        self._lock = threading.Lock()
         if history and history.version != 1:
             raise FormatError(f"validator-set history version is {history.version}, expected 1")
         self.add_changes(0, history.changes if history else ())
@@ -93,19 +90,11 @@ class Consortium:
         """The newest known set."""
         return self.committees[-1].validators
 
-    @property
-    def weak_quorum(self) -> int:
-        return self.committees[-1].weak_quorum
-
     def get_history(self) -> ValidatorSetHistory:
         return ValidatorSetHistory(1, tuple(self._changes))
 
     def get_committee_at(self, height: int) -> Committee:
         return next(it for it in reversed(self.committees) if it.first_height <= height)
-
-    def get_genesis_header(self) -> Header:
-        empty_root, set_hash = sha256().digest(), self.committees[0].hash
-        return Header(0, self.ledger_id, 0, 0, bytes(32), 0, empty_root, set_hash)
 
     def find_member(self, key: bytes) -> str | None:
         """Returns the member of `key`, if the genesis file, a set or an added proof shows it."""
@@ -161,9 +150,9 @@ class Consortium:
         for change in changes[: len(self._changes)]:
             self._verify_change(change)
         other = copy.copy(self)
-        with self._lock:
-            other.committees, other._changes = list(self.committees), list(self._changes)
-            other._initial_members, other._member_proofs = dict(self._initial_members), {}
+        other._changes = list(self._changes)
+        other.committees = self.committees[: len(other._changes) + 1]
+        other._initial_members, other._member_proofs = dict(self._initial_members), {}
         other.add_changes(0, changes)
         return other
 
@@ -179,11 +168,14 @@ class Consortium:
 
     def add_changes(self, known_number: int, changes: Sequence[CommitCertificate]) -> None:
         """Verifies and adopts the sets after set `known_number`, except those known by now."""
-        with self._lock:
-            for certificate in changes[len(self._changes) - known_number :]:
-                self.committees.append(self._build_next_committee(certificate))
-                self._changes.append(certificate)
-                self._initial_members.update((it.public_key, it.member) for it in self.validators)
+        # A lock could deadlock a signal handler or a forked child. Instead each step is idempotent,
+        # and `_changes`, which is written last, counts the complete sets.
+        while (number := len(self._changes)) < known_number + len(changes):
+            certificate = changes[number - known_number]
+            committee = self._build_next_committee(number, certificate)
+            self._initial_members.update({it.public_key: it.member for it in committee.validators})
+            self.committees[number + 1 : number + 2] = [committee]
+            self._changes[number : number + 1] = [certificate]
 
     def _verify_change(self, certificate: CommitCertificate) -> None:
         """A known set must certify a change, so another set makes it invalid and not undecided."""
@@ -192,20 +184,18 @@ class Consortium:
         except UnknownValidatorSetError as error:
             raise VerificationError(f"a validator-set change is invalid: {error}") from None
 
-    def _build_next_committee(self, certificate: CommitCertificate) -> Committee:
+    def _build_next_committee(self, set_number: int, certificate: CommitCertificate) -> Committee:
+        outgoing = self.committees[set_number]
         self._verify_change(certificate)
         entry, header = certificate.entry, certificate.head.header
         if entry.request.envelope.kind != EntryKind.SET_CHANGE or entry.height != header.height:
             raise VerificationError("expected a set_change entry, certified by its own block")
         change = decode_binary(SetChange, entry.request.payload)
-        if (
-            change.number != len(self.committees)
-            or header.height < self.committees[-1].first_height
-        ):
+        if change.number != set_number + 1 or header.height < outgoing.first_height:
             raise VerificationError(f"set {change.number} does not follow the newest known set")
         if len(change.validators) not in MEMBER_COUNT_RANGE:
             raise VerificationError(f"set {change.number} has {len(change.validators)} validators")
-        addresses = {validator.member: validator.api_address for validator in self.validators}
+        addresses = {validator.member: validator.api_address for validator in outgoing.validators}
         validators = []
         for member in change.validators:
             address = (

@@ -46,7 +46,7 @@ class ExpiredError(KiravaleError):
 
 
 class PredecessorFailedError(KiravaleError):
-    """In ordered mode, an earlier record failed. Submit both again, with their ids."""
+    """In ordered mode, an earlier record failed. Submit both again in order, or skip it."""
 
 
 class ClosedError(KiravaleError):
@@ -58,4 +58,4 @@ class UnavailableError(KiravaleError):
 
 
 class UnauthorizedError(UnavailableError):
-    """The key was refused: by one validator in a call to it, otherwise by f + 1."""
+    """The validators refuse the key, or it may not author records."""

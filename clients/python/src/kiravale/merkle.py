@@ -3,17 +3,9 @@
 from collections.abc import Iterator, Sequence
 from hashlib import sha256
 
-from kiravale.errors import FormatError
-
 
 def hash_node(left: bytes, right: bytes) -> bytes:
     return sha256(b"\1" + left + right).digest()
-
-
-def split_digests(data: bytes) -> tuple[bytes, ...]:
-    if len(data) % 32:
-        raise FormatError(f"a proof has {len(data)} bytes, expected a multiple of 32")
-    return tuple([data[offset : offset + 32] for offset in range(0, len(data), 32)])
 
 
 def compute_inclusion_root(

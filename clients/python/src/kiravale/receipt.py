@@ -1,7 +1,6 @@
 """Read receipts: what a validator signs for each read response, and how that is judged."""
 
 from dataclasses import dataclass
-from hashlib import sha256
 from typing import Annotated, Self
 from uuid import UUID
 
@@ -12,7 +11,7 @@ from kiravale.crypto import verify_statement
 from kiravale.encoding import U64, Digest, PublicKey, Signature, VariantCodec, encode_binary
 from kiravale.errors import UnknownValidatorSetError, VerificationError
 from kiravale.merkle import compute_inclusion_root, compute_range_root
-from kiravale.request import Entry, EntryKind, Envelope, NestedEnvelope, hash_leaf
+from kiravale.request import EntryKind, Envelope, NestedEnvelope, hash_leaf
 
 RECEIPT_TAG = "kiravale/read-receipt/v1"
 _MAX_RECEIPT_BYTES = 196_608
@@ -171,13 +170,6 @@ class FalseRead:
         if not omitted or not isinstance(receipt.content, SearchContent):
             return False
         return omitted.contradicts(receipt.content) and _is_committed(omitted.head, consortium)
-
-
-def compute_served_leaf(entry: Entry) -> bytes:
-    """Returns a hash of every byte of `entry`: its leaf, if the payload is the signed one."""
-    leaf, digest = entry.compute_leaf_hash(), sha256(entry.request.payload).digest()
-    is_intact = digest == entry.request.envelope.payload_digest
-    return leaf if is_intact else sha256(b"\2" + leaf + digest).digest()
 
 
 def _is_committed(head: CertifiedHead, consortium: Consortium) -> bool:

@@ -3,17 +3,15 @@
 import base64
 import copy
 import enum
-import re
 import secrets
 import struct
-import threading
 import time
-import unicodedata
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import Annotated, Self
 from uuid import UUID
 
+from kiravale._arguments import check_type
 from kiravale.crypto import is_valid_signature
 from kiravale.encoding import (
     U32,
@@ -39,11 +37,6 @@ _HINT_TAG = b"\x02"
 _MAX_HINT_COUNT = 8
 #: The fields from `version` to `payload_digest`.
 _FIXED_FIELDS = struct.Struct("<B32s32s16sQBI32s")
-_FORBIDDEN_TRADE_ID_CHARACTER = re.compile(
-    r"[\x00-\x1f\x7f-\xa0\xad\u034f\u061c\u115f\u1160\u1680\u17b4\u17b5\u180b-\u180f\u2000-\u200f"
-    r"\u2028-\u202f\u205f-\u206f\u2800\u3000\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\uffff"
-    r"\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
-)
 
 
 class EntryKind(enum.IntEnum):
@@ -60,35 +53,16 @@ class EntryKind(enum.IntEnum):
     SET_CHANGE = 133
 
 
-_id_lock = threading.Lock()
 _last_id_time = 0
 
 
 def generate_request_id() -> UUID:
     """Returns a UUIDv7 above all earlier ones, which saves the validators an index look-up."""
     global _last_id_time
-    with _id_lock:
-        _last_id_time = max(_last_id_time + 1, (time.time_ns() << 12) // 1_000_000)
-        milliseconds, fraction = divmod(_last_id_time, 1 << 12)
+    # A lock could deadlock a signal handler or a forked child. The random bits make ids unique.
+    _last_id_time = id_time = max(_last_id_time + 1, (time.time_ns() << 12) // 1_000_000)
+    milliseconds, fraction = divmod(id_time, 1 << 12)
     return UUID(int=milliseconds << 80 | 7 << 76 | fraction << 64 | 2 << 62 | secrets.randbits(62))
-
-
-def check_trade_id(trade_id: str) -> None:
-    """Raises `FormatError` unless a new record may have `trade_id` (docs/formats.md)."""
-    if not 1 <= (length := len(encode_utf8(trade_id))) <= MAX_TRADE_ID_BYTES:
-        raise FormatError(f"trade_id has {length} bytes, expected 1 to {MAX_TRADE_ID_BYTES}")
-    if trade_id != trade_id.strip(" "):
-        raise FormatError("trade_id starts or ends with a space")
-    if match := _FORBIDDEN_TRADE_ID_CHARACTER.search(trade_id):
-        raise FormatError(
-            f"trade_id has the control, blank or invisible character U+{ord(match[0]):04X}"
-        )
-    if not unicodedata.is_normalized("NFC", trade_id):
-        raise FormatError("trade_id is not in Unicode normalization form C")
-
-
-def read_clock_ms() -> int:
-    return time.time_ns() // 1_000_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +73,10 @@ class Record:
     trade_id: str
     payload: bytes
     request_id: UUID = field(default_factory=generate_request_id)
+
+    def __post_init__(self) -> None:
+        # A submission checks the other fields, and needs the id to list the record as failed.
+        check_type("request_id", self.request_id, UUID)
 
 
 @dataclass(frozen=True, slots=True)
@@ -151,11 +129,6 @@ class Envelope:
     def get_signing_message(self) -> bytes:
         return b"\x13kiravale/request/v1" + self.encoding
 
-    def has_same_content(self, other: "Envelope") -> bool:
-        """Distinguishes a retry from a conflict."""
-        content = (self.kind, self.trade_id, self.payload_digest)
-        return content == (other.kind, other.trade_id, other.payload_digest)
-
 
 @dataclass(frozen=True, slots=True)
 class Request:
@@ -178,10 +151,6 @@ class Request:
     def encode_bytes(self) -> bytes:
         return self.envelope.encoding + self.signature + self.payload
 
-    def strip_hint(self) -> "Request":
-        """Returns the request as an entry holds it."""
-        return Request(self.envelope, self.signature, self.payload)
-
     def verify_payload(self) -> None:
         actual = (len(self.payload), sha256(self.payload).digest())
         if actual != (self.envelope.payload_length, self.envelope.payload_digest):
@@ -196,17 +165,6 @@ class Request:
             raise VerificationError("the client's signature is invalid")
 
 
-@dataclass(frozen=True, slots=True)
-class HintedRequest(Request):
-    """The form in which a request is submitted if its `after` is a link."""
-
-    #: The id of the request that the link hashes. It is not signed, and no entry has one.
-    hint: UUID
-
-    def encode_bytes(self) -> bytes:
-        return _HINT_TAG + self.hint.bytes + Request.encode_bytes(self)
-
-
 def read_submitted_envelope(reader: ByteReader) -> Envelope:
     """Reads an envelope of a batch, where up to `_MAX_HINT_COUNT` hints may precede it."""
     for _ in range(_MAX_HINT_COUNT):
@@ -214,11 +172,6 @@ def read_submitted_envelope(reader: ByteReader) -> Envelope:
             break
         reader.read_bytes(17)
     return Envelope.read_binary(reader)
-
-
-def is_label(value: UUID) -> bool:
-    """As an `after`, a label names no request."""
-    return value.bytes[4:9] == b"labl\xff"
 
 
 def compute_link(request_id: UUID, after: UUID | None) -> UUID:

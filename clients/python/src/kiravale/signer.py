@@ -8,6 +8,7 @@ from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from kiravale._arguments import check_bytes, check_callable, check_public_key
 from kiravale.crypto import KeyRole, build_key_consent, is_valid_signature
 from kiravale.encoding import FilePath, read_text_file
 from kiravale.errors import FormatError, SignerError
@@ -25,22 +26,27 @@ class Signer:
     def __init__(
         self, public_key: bytes, callback: Callable[[bytes], bytes | Awaitable[bytes]]
     ) -> None:
-        if len(public_key) != 32:
-            raise FormatError(f"public_key has {len(public_key)} bytes, expected 32")
-        self.public_key = bytes(public_key)
+        self.public_key = check_public_key("public_key", public_key)
+        check_callable("callback", callback)
         self._callback = callback
         self._is_checked = False
+        #: With the secret of a key file, the core signs without calling Python.
+        self._seed: bytes | None = None
 
     @classmethod
     def read_key_file(cls, path: FilePath, password: bytes | None = None) -> Self:
         """Reads a PKCS#8 PEM file, as `kiravale keygen` and `openssl genpkey` write it."""
+        password = None if password is None else check_bytes("password", password)
         try:
             key = load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
         except (ValueError, TypeError, UnsupportedAlgorithm) as error:
             raise FormatError(f'cannot read key file "{path}": {error}') from None
         if not isinstance(key, Ed25519PrivateKey):
             raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected Ed25519')
-        return cls(key.public_key().public_bytes_raw(), key.sign)
+        signer = cls(key.public_key().public_bytes_raw(), key.sign)
+        # A subclass may override `sign_message`.
+        signer._seed = key.private_bytes_raw() if cls is Signer else None
+        return signer
 
     async def prove_possession(
         self, ledger_id: bytes, member: str, role: KeyRole = "client"

@@ -1,0 +1,84 @@
+"""Converts between the SDK's types and the tuples of crates/python/src/values.rs."""
+
+import functools
+import json
+import struct
+from collections.abc import Iterable
+from types import SimpleNamespace
+
+from kiravale import errors
+from kiravale._arguments import build_type_error, check_bytes, check_text, check_type
+from kiravale.certificate import CommitCertificate
+from kiravale.committee import CertifiedHead
+from kiravale.encoding import decode_binary, decode_enum
+from kiravale.request import Entry, EntryKind, Record, Request
+from kiravale.results import ValidatorStatus
+
+EncodedRecord = tuple[bytes, int, str, bytes]
+EncodedEntry = tuple[int, int, int, bytes]
+EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
+
+
+def encode_kind(kind: object) -> EntryKind:
+    if isinstance(kind, EntryKind):
+        return kind
+    if type(kind) is not int:
+        raise build_type_error("kind", kind, "EntryKind")
+    return decode_enum(EntryKind, kind)
+
+
+def encode_record(record: Record) -> EncodedRecord:
+    return (
+        check_type("record", record, Record).request_id.bytes,
+        encode_kind(record.kind),
+        check_text("trade_id", record.trade_id),
+        check_bytes("payload", record.payload),
+    )
+
+
+def decode_entry(encoded: EncodedEntry) -> Entry:
+    position, height, timestamp, request = encoded
+    return Entry(position, height, timestamp, Request.decode_bytes(request))
+
+
+def decode_entries(encoded: Iterable[EncodedEntry]) -> tuple[Entry, ...]:
+    return tuple(map(decode_entry, encoded))
+
+
+@functools.lru_cache(maxsize=16)
+def decode_head(data: bytes) -> CertifiedHead:
+    """The certificates of one block share their head, which is most of their size."""
+    return decode_binary(CertifiedHead, data)
+
+
+def decode_optional_head(data: bytes | None) -> CertifiedHead | None:
+    return None if data is None else decode_head(data)
+
+
+def decode_certificate(encoded: EncodedCertificate) -> CommitCertificate:
+    entry, path, head = encoded
+    merkle_path = struct.unpack("32s" * (len(path) // 32), path)
+    return CommitCertificate(1, decode_entry(entry), merkle_path, decode_head(head))
+
+
+def decode_optional_certificate(encoded: EncodedCertificate | None) -> CommitCertificate | None:
+    return None if encoded is None else decode_certificate(encoded)
+
+
+def decode_sole_certificate(encoded: list[EncodedCertificate]) -> CommitCertificate | None:
+    if len(encoded) > 1:
+        positions = [entry[0] for entry, _, _ in encoded]
+        raise ValueError(f"request_id is recorded at positions {positions}; select one with client")
+    return decode_certificate(encoded[0]) if encoded else None
+
+
+def decode_status(text: str) -> ValidatorStatus:
+    status = json.loads(text, object_hook=lambda fields: SimpleNamespace(**fields))
+    return ValidatorStatus(**vars(status))
+
+
+def decode_error(
+    class_name: str, message: str, certificate: EncodedCertificate | None
+) -> errors.KiravaleError:
+    error_type: type[errors.KiravaleError] = getattr(errors, class_name)
+    return error_type(decode_certificate(certificate) if certificate else message)

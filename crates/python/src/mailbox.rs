@@ -1,0 +1,153 @@
+//! The queue of events from a client's thread to Python.
+
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::{Arc, Weak};
+use std::{io, mem};
+
+use kiravale_client::Error;
+use parking_lot::Mutex;
+use pyo3::IntoPyObjectExt;
+use pyo3::prelude::*;
+use rustix::event::{EventfdFlags, eventfd};
+
+use crate::runtime::OwnerProcess;
+use crate::values::encode_error;
+
+/// A Rust value that becomes a Python object once Python takes it.
+pub trait Value: for<'py> IntoPyObject<'py> + Send + 'static {}
+
+impl<T: for<'py> IntoPyObject<'py> + Send + 'static> Value for T {}
+
+/// `EventKind` in `_operations.py` has the same numbers.
+#[derive(Clone, Copy)]
+pub enum EventKind {
+    Result = 0,
+    Error = 1,
+    /// A part of the result. The call continues.
+    Progress = 2,
+    SigningRequest = 3,
+    SigningCancelled = 4,
+}
+
+/// Its descriptor is readable while it holds events, and after its client has stopped.
+#[pyclass(frozen, module = "kiravale._native")]
+pub struct Mailbox(Arc<Queue>);
+
+/// It does not keep the descriptor open.
+#[derive(Clone, Default)]
+pub struct EventSender(Weak<Queue>);
+
+/// Sends the events of one call. If it is dropped before the result, that is [`Error::Closed`].
+pub struct Responder {
+    sender: EventSender,
+    call_id: u64,
+}
+
+struct Queue {
+    owner: OwnerProcess,
+    descriptor: OwnedFd,
+    state: Mutex<QueueState>,
+}
+
+#[derive(Default)]
+struct QueueState {
+    events: Vec<(u64, EventKind, DeferredValue)>,
+    is_closed: bool,
+}
+
+type DeferredValue = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
+
+#[pymethods]
+impl Mailbox {
+    #[new]
+    fn new() -> io::Result<Self> {
+        let descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        let (owner, state) = (OwnerProcess::get_current(), Mutex::default());
+        Ok(Self(Arc::new(Queue { owner, descriptor, state })))
+    }
+
+    fn fileno(&self) -> RawFd {
+        self.0.descriptor.as_raw_fd()
+    }
+
+    fn is_closed(&self) -> bool {
+        !self.0.owner.is_current() || self.0.state.lock().is_closed
+    }
+
+    fn take_events(&self, py: Python<'_>) -> PyResult<Vec<(u64, u8, Py<PyAny>)>> {
+        // A child shares the descriptor, so its read would consume the parent's notification.
+        self.0.owner.check_current()?;
+        let events = {
+            let mut state = self.0.state.lock();
+            if !state.is_closed {
+                // It fails only if the counter is 0 already.
+                let _ = rustix::io::read(&self.0.descriptor, &mut [0; 8]);
+            }
+            mem::take(&mut state.events)
+        };
+        // An allocation can run finalizers, which may call this module, so no lock is held.
+        events.into_iter().map(|(id, kind, convert)| Ok((id, kind as u8, convert(py)?))).collect()
+    }
+}
+
+impl Mailbox {
+    pub fn create_sender(&self) -> EventSender {
+        EventSender(Arc::downgrade(&self.0))
+    }
+}
+
+impl EventSender {
+    pub fn send_event(&self, id: u64, kind: EventKind, value: impl Value) {
+        self.update_state(|state| {
+            state.events.push((id, kind, Box::new(|py| value.into_py_any(py))))
+        });
+    }
+
+    pub fn close_mailbox(&self) {
+        self.update_state(|state| state.is_closed = true);
+    }
+
+    /// Only the first of the events that Python takes together costs a system call.
+    fn update_state(&self, update: impl FnOnce(&mut QueueState)) {
+        let Some(queue) = self.0.upgrade() else { return };
+        let mut state = queue.state.lock();
+        let was_empty = state.events.is_empty();
+        update(&mut state);
+        drop(state);
+        if was_empty {
+            // It fails only if the counter is at its maximum, which is readable too.
+            let _ = rustix::io::write(&queue.descriptor, &1_u64.to_ne_bytes());
+        }
+    }
+}
+
+impl Responder {
+    pub fn send_progress(&self, value: impl Value) {
+        self.sender.send_event(self.call_id, EventKind::Progress, value);
+    }
+
+    pub fn send_result(mut self, result: Result<impl Value, Error>) {
+        let sender = mem::take(&mut self.sender);
+        match result {
+            Ok(value) => sender.send_event(self.call_id, EventKind::Result, value),
+            Err(error) => sender.send_event(self.call_id, EventKind::Error, encode_error(error)),
+        }
+    }
+}
+
+impl<'py> FromPyObject<'_, 'py> for Responder {
+    type Error = PyErr;
+
+    fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        let (mailbox, call_id): (Bound<'py, Mailbox>, u64) = object.extract()?;
+        Ok(Self { sender: mailbox.get().create_sender(), call_id })
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if self.sender.0.upgrade().is_some_and(|queue| queue.owner.is_current()) {
+            self.sender.send_event(self.call_id, EventKind::Error, encode_error(Error::Closed));
+        }
+    }
+}

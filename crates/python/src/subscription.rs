@@ -1,0 +1,92 @@
+//! A subscription whose reader may be interrupted at any time without losing an update.
+
+use std::future::pending;
+use std::sync::{Arc, Weak};
+
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+use kiravale_client::{Client, Error, OutageEvent, SubscriptionFilter, SubscriptionUpdate};
+use kiravale_types::Position;
+use pyo3::prelude::*;
+use tokio::sync::Mutex;
+
+use crate::mailbox::Responder;
+use crate::runtime::{Call, Runtime};
+use crate::values::encode_entry;
+
+#[pyclass(frozen, module = "kiravale._native")]
+pub struct Subscription {
+    state: Weak<Mutex<State>>,
+    /// It owns the state, so that closing the client drops the stream, and a forked child does not.
+    owner: Call,
+}
+
+struct State {
+    client: Client,
+    filter: SubscriptionFilter,
+    /// `None` before the first read and after an error.
+    updates: Option<BoxStream<'static, Result<SubscriptionUpdate, Error>>>,
+    outages: BoxStream<'static, OutageEvent>,
+    update_count: u64,
+    last_update: SubscriptionUpdate,
+}
+
+#[pymethods]
+impl Subscription {
+    fn close(&self) {
+        self.owner.cancel();
+    }
+}
+
+impl Subscription {
+    pub fn new(
+        runtime: &Runtime,
+        client: Client,
+        start: Position,
+        filter: SubscriptionFilter,
+    ) -> Self {
+        let last_update = SubscriptionUpdate { entries: Vec::new(), next_position: start };
+        let outages = client.watch_outages().fuse().boxed();
+        let state = State { client, filter, outages, updates: None, update_count: 0, last_update };
+        let owned_state = Arc::new(Mutex::new(state));
+        let state = Arc::downgrade(&owned_state);
+        Self { state, owner: runtime.spawn_call(pending().map(|()| drop(owned_state)).boxed()) }
+    }
+
+    /// Sends the update with `index`, which is kept until a call asks for the next one. Each progress
+    /// event before it is a warning.
+    pub fn send_update(&self, index: u64, responder: Responder) -> BoxFuture<'static, ()> {
+        let state = self.state.clone();
+        Box::pin(async move {
+            let Some(state) = state.upgrade() else { return };
+            let mut state = state.lock().await;
+            let is_stored = index < state.update_count;
+            let result = if is_stored { Ok(()) } else { state.fetch_update(&responder).await };
+            let SubscriptionUpdate { entries, next_position } = &state.last_update;
+            let encode_entries = || Vec::from_iter(entries.iter().map(encode_entry));
+            responder.send_result(result.map(|()| (encode_entries(), next_position.0)));
+        })
+    }
+}
+
+impl State {
+    async fn fetch_update(&mut self, responder: &Responder) -> Result<(), Error> {
+        let start = self.last_update.next_position;
+        let updates =
+            self.updates.get_or_insert_with(|| self.client.subscribe(start, self.filter.clone()));
+        let result = loop {
+            tokio::select! {
+                result = updates.next() => match result {
+                    // A head without entries would keep `timeout_s` from expiring on an idle ledger.
+                    Some(Ok(update)) if update.next_position == start => {}
+                    result => break result.unwrap_or(Err(Error::Closed)),
+                },
+                Some(event) = self.outages.next() => responder.send_progress(event.to_string()),
+            }
+        };
+        self.last_update = result.inspect_err(|_| self.updates = None)?;
+        self.update_count += 1;
+        Ok(())
+    }
+}
