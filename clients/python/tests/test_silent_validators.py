@@ -89,7 +89,11 @@ def test_a_set_change_ends_the_wait_for_silent_validators(tmp_path: Path) -> Non
         return call.validator_index > 0 and call is first_calls.get(call.validator_index)
 
     config = ClientConfig(response_timeout_s=2 * TIMEOUT_S)
-    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy, proxy.open_client(config) as client:
+    with (
+        Devnet(tmp_path) as devnet,
+        Interceptor(devnet) as proxy,
+        proxy.open_client(config) as client,
+    ):
         rotate_key(devnet, 3)
         wait_for_set(devnet, 1)
         proxy.withhold_calls(is_silent)

@@ -71,7 +71,7 @@ pub fn encode_error(error: Error) -> EncodedError {
             "FormatError"
         }
         Error::Expired | Error::ClockBehind(_) => "ExpiredError",
-        Error::PredecessorFailed { .. } => "PredecessorFailedError",
+        Error::PredecessorFailed => "PredecessorFailedError",
         Error::EvidenceRejected { .. } => "VerificationError",
         Error::Refused { .. }
         | Error::Unavailable { .. }

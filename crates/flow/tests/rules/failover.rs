@@ -299,11 +299,7 @@ fn set_change_ends_the_backoff() {
         current = poll_new_stream(&mut submitter);
     }
     let response_timeout = Duration::from_secs(1);
-    submitter.handle_set_change(SubmitterConfig {
-        home: HOME,
-        validator_count: 4,
-        response_timeout,
-        seed: 0,
-    });
+    let config = SubmitterConfig { home: HOME, validator_count: 4, response_timeout, seed: 0 };
+    submitter.handle_set_change(config, &Default::default());
     assert_eq!(poll_new_stream(&mut submitter), Some(HOME));
 }
