@@ -22,7 +22,8 @@ pub fn run_distant(validator_count: usize, script: impl Fn(&mut Script) -> Outco
         |cluster| {
             cluster.wait_for_optimistic_mode()?;
             delay_links(cluster);
-            cluster.run_for_ms(10_000)?;
+            // F8: the added delay counts as queueing for 48 heartbeats, and the pacing then has to fall.
+            cluster.run_for_ms(15_000)?;
             script(cluster)
         },
     );
