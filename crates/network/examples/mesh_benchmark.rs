@@ -13,8 +13,8 @@ use clap::Parser;
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::LinkEvent;
 use kiravale_network::uplink::TrafficClass;
-use kiravale_network::{Channel, FrameHandler, Transport, TransportConfig, socket};
-use kiravale_types::ValidatorIndex;
+use kiravale_network::{Channel, FrameHandler, Membership, Peer, Transport, socket};
+use kiravale_types::Committee;
 use kiravale_types::fixtures::TestConsortium;
 use parking_lot::Mutex;
 
@@ -60,14 +60,14 @@ struct LatencyRecorder {
 }
 
 impl FrameHandler for LatencyRecorder {
-    async fn handle_frames(&self, _: ValidatorIndex, channel: Channel, frames: Vec<Bytes>) {
+    async fn handle_frames(&self, _: Peer, channel: Channel, frames: Vec<Bytes>) {
         let now_us = self.origin.elapsed().as_micros() as u64;
         let send_times_us = frames.iter().filter_map(|frame| frame.first_chunk().copied());
         let latencies_us = send_times_us.map(|us| now_us - u64::from_le_bytes(us));
         self.latencies_us.lock()[channel as usize].extend(latencies_us);
     }
 
-    fn handle_connected(&self, _: ValidatorIndex, _: Channel) {}
+    fn handle_connected(&self, _: Peer, _: Channel) {}
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -89,20 +89,18 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let origin = Instant::now();
     let link = LinkConditions { delay_ms, loss_percent, loss_burst_length, ..Default::default() };
-    let links = consortium.committee.iter_validators().map(|peer| (peer, link)).collect();
+    let committee = Arc::new(Committee::new(&consortium.genesis));
+    let links = committee.get_validators().iter().map(|peer| (peer.id, link)).collect();
     let conditions = NetworkConditions { links, bandwidth_mbit_s: None };
     let (mut transports, mut recorders) = (Vec::new(), Vec::new());
     for (index, listener) in consortium.committee.iter_validators().zip(listeners) {
         let key = consortium.validator_keys[index.as_usize()].clone();
-        let config = TransportConfig::from_committee(
-            &kiravale_types::Committee::new(&consortium.genesis),
-            index,
-            key,
-        );
-        let transport = Transport::new(TransportConfig { uplink_mbit_s, ..config });
+        let membership = Membership { committee: committee.clone(), key, is_voter: true };
+        let transport = Transport::new(membership, uplink_mbit_s);
+        transport.set_listener(Some(listener));
         transport.get_emulator().set_conditions(&conditions);
         let recorder = LatencyRecorder { origin, latencies_us: Arc::default() };
-        runtimes[index.as_usize()].spawn(transport.clone().run(listener, recorder.clone()));
+        runtimes[index.as_usize()].spawn(transport.clone().run(recorder.clone()));
         transports.push(transport);
         recorders.push(recorder);
     }

@@ -29,6 +29,6 @@ pub mod uplink;
 
 #[cfg(feature = "validator")]
 pub use transport::{
-    Channel, FrameHandler, Outbox, PROTOCOL_VERSION, Priority, SendError, SetExchange, Transport,
-    TransportConfig,
+    Channel, FrameHandler, Membership, Outbox, PROTOCOL_VERSION, Peer, PendingValidator, Priority,
+    SYNC_PROTOCOL_VERSION, SendError, SetExchange, Transport,
 };

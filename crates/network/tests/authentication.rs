@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use common::*;
 use kiravale_network::tls::{self, Identity};
-use kiravale_network::{Channel, socket};
+use kiravale_network::{Channel, PROTOCOL_VERSION, socket};
 use kiravale_types::{Digest, SecretKey};
 use rustls::{ClientConfig, ProtocolVersion, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
@@ -73,21 +73,19 @@ async fn tls_1_2_is_refused() {
 }
 
 #[tokio::test]
-async fn listener_refuses_a_wrong_key_ledger_version_set_or_channel() {
+async fn listener_refuses_a_wrong_key_ledger_version_or_channel() {
     let cluster = Cluster::new(2);
     let mut second = cluster.start_node(SECOND);
-    let (key, ledger_id) = (cluster.get_key(FIRST), cluster.build_config(FIRST).ledger_id);
-    let mut hello_of_next_set = encode_hello([3, 3], ledger_id, 0);
-    hello_of_next_set[HELLO_BYTES - size_of::<u64>()] = 1;
+    let (key, ledger_id) = (cluster.get_key(FIRST), cluster.get_ledger_id());
     let cases = [
-        (&SecretKey::generate(), encode_hello([3, 3], ledger_id, 0)),
-        (cluster.get_key(SECOND), encode_hello([3, 3], ledger_id, 0)),
-        (key, encode_hello([3, 3], Digest::ZERO, 0)),
+        (&SecretKey::generate(), encode_hello(VERSIONS, ledger_id, 0)),
+        (cluster.get_key(SECOND), encode_hello(VERSIONS, ledger_id, 0)),
+        (key, encode_hello(VERSIONS, Digest::ZERO, 0)),
         (key, encode_hello([1, 1], ledger_id, 0)),
-        (key, encode_hello([2, 2], ledger_id, 0)),
-        (key, encode_hello([4, 9], ledger_id, 0)),
-        (key, encode_hello([3, 3], ledger_id, 3)),
-        (key, hello_of_next_set),
+        (key, encode_hello([3, 3], ledger_id, 0)),
+        (key, encode_hello([3, 3], ledger_id, 2)),
+        (key, encode_hello([PROTOCOL_VERSION + 1, 9], ledger_id, 0)),
+        (key, encode_hello(VERSIONS, ledger_id, 3)),
     ];
     for (key, hello) in cases {
         let input = [hello, encode_chunks(&[b"refused"])].concat();
@@ -117,7 +115,7 @@ async fn dialer_refuses_a_wrong_key_or_ledger() {
     let mut stream = accept_with_key(cluster.get_key(SECOND)).await.unwrap();
     let mut hello = [0; HELLO_BYTES];
     stream.read_exact(&mut hello).await.unwrap();
-    stream.write_all(&encode_hello([3, 3], Digest::ZERO, hello[HELLO_BYTES - 1])).await.unwrap();
+    stream.write_all(&encode_hello(VERSIONS, Digest::ZERO, hello[HELLO_BYTES - 1])).await.unwrap();
     assert_eq!(read_until_closed(stream).await, b"");
     assert!(first.connections.try_recv().is_err());
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kiravale_network::emulation::{
     BandwidthLimit, EmulatedLink, EmulatedStream, LinkConditions, NetworkConditions,
 };
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -131,7 +131,7 @@ fn conditions_parse_with_defaults_and_refuse_unknown_keys() {
     let parsed: NetworkConditions =
         serde_json::from_str(r#"{"links": {"3": {"delay_ms": 50}}}"#).unwrap();
     let link = LinkConditions { delay_ms: 50.0, ..Default::default() };
-    let links = [(ValidatorIndex(3), link)].into();
+    let links = [(MemberId(3), link)].into();
     assert_eq!(parsed, NetworkConditions { links, bandwidth_mbit_s: None });
     assert!(serde_json::from_str::<LinkConditions>(r#"{"delay": 50}"#).is_err());
 }

@@ -13,8 +13,8 @@ use kiravale_network::Priority;
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::{Feedback, Record};
 use kiravale_network::tls::{Identity, get_server_name};
-use kiravale_network::{Channel, SendError, SetExchange, Transport};
-use kiravale_types::ValidatorIndex;
+use kiravale_network::{Channel, SendError};
+use kiravale_types::{MemberId, SecretKey};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -43,7 +43,7 @@ async fn download_frame(second: &mut Node, third: &Node) {
 }
 
 async fn wait_for_datagrams(nodes: &[&Node], channel: Channel) {
-    let has_datagrams = |node: &&Node| !node.transport.get_datagram_peers(channel).is_empty();
+    let has_datagrams = |node: &&Node| count_datagram_peers(&node.transport, channel) > 0;
     wait_until(|| nodes.iter().all(has_datagrams)).await;
 }
 
@@ -75,7 +75,7 @@ async fn both_directions_change_to_datagrams_and_ignore_foreign_ones() {
     }
     transfer_frames(&first, &mut second).await;
     assert!(second.connections.try_recv().is_err());
-    assert!(first.transport.get_datagram_peers(Channel::Lane).contains(SECOND));
+    assert_eq!(count_datagram_peers(&first.transport, Channel::Lane), 1);
 }
 
 #[tokio::test]
@@ -84,7 +84,7 @@ async fn links_use_tcp_until_the_udp_port_is_free() {
     let socket = std::net::UdpSocket::bind(cluster.get_address(SECOND)).unwrap();
     let [first, mut second] = cluster.start_nodes().await;
     transfer_frames(&first, &mut second).await;
-    assert!(first.transport.get_datagram_peers(Channel::Lane).is_empty());
+    assert_eq!(count_datagram_peers(&first.transport, Channel::Lane), 0);
     drop(socket);
     wait_for_datagrams(&[&first, &second], Channel::Lane).await;
 }
@@ -156,7 +156,7 @@ async fn oversized_outgoing_frame_affects_no_other_frame() {
     first.transport.send(SECOND, Channel::Bulk, oversized.clone());
     let result = first.transport.send_bulk(SECOND, oversized).await;
     assert_eq!(result, Err(SendError::Oversized { frame_bytes: max_bytes + 1, max_bytes }));
-    first.transport.send(ValidatorIndex(999), Channel::Bulk, "unknown peer".into());
+    first.transport.send(MemberId(999), Channel::Bulk, "unknown peer".into());
     first.transport.send(SECOND, Channel::Bulk, "valid".into());
     assert_eq!(second.receive_frames(FIRST, Channel::Bulk).await, ["valid"]);
 }
@@ -181,7 +181,7 @@ async fn links_reconnect_after_a_restart_of_either_side() {
     for (restarted, survivor) in [(FIRST, SECOND), (SECOND, FIRST)] {
         drop(nodes.remove(restarted.as_usize()));
         let transport = nodes[0].transport.clone();
-        let is_disconnected = |channel| transport.get_connected_peers(channel).is_empty();
+        let is_disconnected = |channel| count_connected_peers(&transport, channel) == 0;
         wait_until(|| Channel::ALL.into_iter().all(is_disconnected)).await;
         transport.send(restarted, Channel::Lane, "dropped".into());
         let result = transport.send_bulk(restarted, "refused".into()).await;
@@ -219,11 +219,11 @@ async fn silent_peer_is_disconnected_and_idle_peer_is_not() {
     let second = cluster.start_node(SECOND);
     let keepalives = read_until_closed(cluster.open_control_channel().await).await;
     assert!(keepalives.starts_with(&encode_keepalive()));
-    assert!(second.transport.get_connected_peers(Channel::Control).is_empty());
+    assert_eq!(count_connected_peers(&second.transport, Channel::Control), 0);
     tokio::time::sleep(Duration::from_millis(500)).await;
     for node in &mut idle_nodes {
         assert!(node.connections.try_recv().is_err() && !node.has_frames());
-        assert_eq!(node.transport.get_connected_peers(Channel::Control).len(), 1);
+        assert_eq!(count_connected_peers(&node.transport, Channel::Control), 1);
     }
 }
 
@@ -233,7 +233,7 @@ async fn stalled_bulk_connection_stays_open_while_the_control_connection_works()
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
     second.wait_for_connections(1).await;
-    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     for _ in 0..30 {
         control.write_all(&encode_keepalive()).await.unwrap();
@@ -253,20 +253,20 @@ async fn dead_bulk_connection_is_closed_while_the_control_connection_works() {
     let cluster = Cluster::new(3);
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
-    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     let bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     second.wait_for_connections(2).await;
     // The filter drops every packet before TCP acknowledges it, like a firewall that lost the flow.
     let filter = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
     socket2::SockRef::from(bulk.get_ref().0).attach_filter(&filter).unwrap();
     let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP * 3 / 4;
-    while second.transport.get_connected_peers(Channel::Bulk).contains(FIRST) {
+    while second.transport.is_connected(FIRST, Channel::Bulk) {
         assert!(tokio::time::Instant::now() < deadline, "the bulk connection is still open");
         control.write_all(&encode_keepalive()).await.unwrap();
         download_frame(&mut second, &third).await;
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    assert!(second.transport.get_connected_peers(Channel::Control).contains(FIRST));
+    assert!(second.transport.is_connected(FIRST, Channel::Control));
 }
 
 #[tokio::test]
@@ -274,18 +274,18 @@ async fn silent_bulk_connection_is_closed_once_the_download_has_paused() {
     let cluster = Cluster::new(3);
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
-    let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, Channel::Bulk as u8);
+    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     // Its kernel acknowledges keepalives, like a proxy that forwards nothing.
     let _bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     second.wait_for_connections(2).await;
     download_frame(&mut second, &third).await;
     let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP / 2;
-    while second.transport.get_connected_peers(Channel::Bulk).contains(FIRST) {
+    while second.transport.is_connected(FIRST, Channel::Bulk) {
         assert!(tokio::time::Instant::now() < deadline, "the bulk connection is still open");
         control.write_all(&encode_keepalive()).await.unwrap();
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-    assert!(second.transport.get_connected_peers(Channel::Control).contains(FIRST));
+    assert!(second.transport.is_connected(FIRST, Channel::Control));
 }
 
 #[tokio::test]
@@ -370,7 +370,7 @@ async fn emulated_conditions_apply_to_open_links() {
 
     // A long partition ends the connections, and new ones follow it.
     set_link(&first, SECOND, LinkConditions { is_blocked: true, ..Default::default() });
-    let is_disconnected = |channel| first.transport.get_connected_peers(channel).is_empty();
+    let is_disconnected = |channel| count_connected_peers(&first.transport, channel) == 0;
     wait_until(|| Channel::ALL.into_iter().all(is_disconnected)).await;
     set_link(&first, SECOND, LinkConditions::default());
     first.wait_for_connections(Channel::ALL.len()).await;
@@ -387,7 +387,7 @@ async fn address_override_moves_the_links_to_another_instance() {
     let mut duplicate = other_cluster.start_node(SECOND);
     let overrides = [(SECOND, other_cluster.get_address(SECOND).to_owned())].into();
     for (overrides, receiver) in [(overrides, &mut duplicate), ([].into(), &mut second)] {
-        first.transport.set_address_overrides(&overrides);
+        first.transport.set_address_overrides(overrides);
         first.wait_for_connections(Channel::ALL.len()).await;
         first.transport.send(SECOND, Channel::Control, "frame".into());
         assert_eq!(receiver.receive_frames(FIRST, Channel::Control).await, ["frame"]);
@@ -428,7 +428,7 @@ async fn peer_that_does_not_read_adds_nothing_to_the_uplink_backlog() {
         first.transport.send(SECOND, Channel::Lane, vec![0; 1 << 20].into());
     }
     wait_until(|| first.transport.get_uplink_backlog().is_zero()).await;
-    assert_eq!(first.transport.get_connected_peers(Channel::Lane).len(), 1);
+    assert_eq!(count_connected_peers(&first.transport, Channel::Lane), 1);
 }
 
 #[cfg(feature = "fault-injection")]
@@ -444,7 +444,7 @@ async fn blockage_of_control_datagrams_moves_the_idle_lane_to_tcp_too() {
         first.transport.send(SECOND, Channel::Control, "heartbeat".into());
         assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["heartbeat"]);
     }
-    wait_until(|| first.transport.get_datagram_peers(Channel::Lane).is_empty()).await;
+    wait_until(|| count_datagram_peers(&first.transport, Channel::Lane) == 0).await;
     assert!(second.connections.try_recv().is_err());
 }
 
@@ -473,9 +473,9 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
     const HANDSHAKE_ROUND_TRIP: Duration = Duration::from_secs(5);
     let cluster = Cluster::new(2);
     let _second = cluster.start_node(SECOND);
-    let (first, key) = (Transport::new(cluster.build_config(FIRST)), cluster.get_key(FIRST));
-    first.attach_set_exchange(SetExchange::new(cluster.consortium.committee.clone(), key.clone()));
-    tokio::spawn(first.run_without_links(cluster.get_listener(FIRST)));
+    // With an unknown key it has no links, and serves only the handshakes that measure the round trip.
+    let (_first, key) =
+        (cluster.start_node_with_key(FIRST, SecretKey::generate()), cluster.get_key(FIRST));
     let check_channel = async |channel: Channel| {
         let config =
             Identity::new(key).build_peer_client_config(cluster.get_key(SECOND).get_public_key());
@@ -485,7 +485,7 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
         assert!((&mut handshake).now_or_never().is_none());
         tokio::time::sleep(HANDSHAKE_ROUND_TRIP).await;
         let mut stream = handshake.await.unwrap();
-        let hello = encode_hello([3, 3], cluster.build_config(FIRST).ledger_id, channel as u8);
+        let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), channel as u8);
         stream.write_all(&hello).await.unwrap();
         let closure = tokio::time::timeout(HANDSHAKE_ROUND_TRIP * 5 / 2, read_until_closed(stream));
         let bytes = closure.await.unwrap_or_else(|_| panic!("{channel:?} is still open"));

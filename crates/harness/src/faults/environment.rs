@@ -9,7 +9,7 @@ use kiravale_client::Connector;
 use kiravale_cluster::{LocalCluster, Signal};
 use kiravale_network::emulation::NetworkConditions;
 use kiravale_node::FaultSettings;
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{MemberId, ValidatorIndex};
 use parking_lot::Mutex;
 
 use super::links::{ClientLinks, Endpoint, LinkFault, compute_conditions};
@@ -175,7 +175,7 @@ impl<'a> Environment<'a> {
         let peers = self.topology.iter_validators().filter(|&peer| peer != sender);
         let links = peers.map(|peer| {
             let (sender, receiver) = (Endpoint::Validator(sender), Endpoint::Validator(peer));
-            (peer, compute_conditions(self.topology, faults, sender, receiver))
+            (MemberId(peer.0), compute_conditions(self.topology, faults, sender, receiver))
         });
         let bandwidth_mbit_s = self.topology.validator_mbit_s.map(|rate| rate.0);
         NetworkConditions { links: links.collect(), bandwidth_mbit_s }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{Committee, MemberId, PublicKey};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -51,7 +51,7 @@ pub struct LinkConditions {
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConditions {
     /// The link from this validator to each peer. A link that is absent is perfect.
-    pub links: BTreeMap<ValidatorIndex, LinkConditions>,
+    pub links: BTreeMap<MemberId, LinkConditions>,
     /// The limit of all of this validator's traffic, in each direction.
     pub bandwidth_mbit_s: Option<f64>,
 }
@@ -72,8 +72,10 @@ pub struct BandwidthLimit(Arc<Mutex<Option<Bottleneck>>>);
 /// The emulated network of one validator. Clones share the conditions.
 #[derive(Debug, Clone)]
 pub struct NetworkEmulator {
-    /// By peer index. They share the bandwidth limit of `uplink`.
-    peer_links: Arc<[EmulatedLink]>,
+    /// They share the bandwidth limit of `uplink`.
+    peer_links: Arc<Mutex<BTreeMap<MemberId, EmulatedLink>>>,
+    /// The seed of the link to member 0.
+    first_seed: u64,
     uplink: EmulatedLink,
     downlink: EmulatedLink,
 }
@@ -156,20 +158,20 @@ impl BandwidthLimit {
 }
 
 impl NetworkEmulator {
-    pub(crate) fn new(own_index: ValidatorIndex, validator_count: usize) -> Self {
-        let uplink = EmulatedLink::default();
-        let peer_links = (0..validator_count).map(|peer_index| {
-            let seed = (own_index.as_usize() * validator_count + peer_index) as u64;
-            EmulatedLink::new(LinkConditions::default(), seed)
-                .with_bandwidth(uplink.bandwidth.clone())
-        });
-        Self { peer_links: peer_links.collect(), uplink, downlink: EmulatedLink::default() }
+    pub(crate) fn new(committee: &Committee, own_key: &PublicKey) -> Self {
+        let id_count = committee.get_member_id_count();
+        let own_id = committee.find_member(own_key).map_or(id_count, |member| member.id.as_usize());
+        let (peer_links, uplink, downlink) = Default::default();
+        Self { peer_links, first_seed: (own_id * id_count) as u64, uplink, downlink }
     }
 
     /// Replaces all conditions, on open connections too.
     pub fn set_conditions(&self, conditions: &NetworkConditions) {
-        for (peer, link) in (0..).map(ValidatorIndex).zip(self.peer_links.iter()) {
-            link.set_conditions(conditions.links.get(&peer).copied().unwrap_or_default());
+        for &peer in conditions.links.keys() {
+            self.get_peer_link(peer);
+        }
+        for (peer, link) in self.peer_links.lock().iter() {
+            link.set_conditions(conditions.links.get(peer).copied().unwrap_or_default());
         }
         self.uplink.bandwidth.set_rate(conditions.bandwidth_mbit_s);
         self.downlink.bandwidth.set_rate(conditions.bandwidth_mbit_s);
@@ -181,12 +183,16 @@ impl NetworkEmulator {
     }
 
     /// Applies the link to `peer` to what `stream` sends from now on.
-    pub(crate) fn assign_peer<S>(&self, stream: &EmulatedStream<S>, peer: ValidatorIndex) {
-        stream.set_outbound_link(self.get_peer_link(peer).clone());
+    pub(crate) fn assign_peer<S>(&self, stream: &EmulatedStream<S>, peer: MemberId) {
+        stream.set_outbound_link(self.get_peer_link(peer));
     }
 
-    pub(crate) fn get_peer_link(&self, peer: ValidatorIndex) -> &EmulatedLink {
-        &self.peer_links[peer.as_usize()]
+    pub(crate) fn get_peer_link(&self, peer: MemberId) -> EmulatedLink {
+        let create_link = || {
+            EmulatedLink::new(LinkConditions::default(), self.first_seed + u64::from(peer.0))
+                .with_bandwidth(self.uplink.bandwidth.clone())
+        };
+        self.peer_links.lock().entry(peer).or_insert_with(create_link).clone()
     }
 
     /// Returns when received datagrams have passed the bandwidth limit, or `None` if it drops them.

@@ -80,6 +80,8 @@ pub struct Session {
     ticks_since_output: u32,
     ticks_since_input: u32,
     round_trip: Duration,
+    unsent_standby: Option<bool>,
+    unread_peer_standby: Option<bool>,
 }
 
 impl SessionOptions {
@@ -104,6 +106,8 @@ impl Session {
             ticks_since_output: 0,
             ticks_since_input: 0,
             round_trip: Duration::ZERO,
+            unsent_standby: None,
+            unread_peer_standby: None,
         }
     }
 
@@ -148,6 +152,8 @@ impl Session {
         let record = if self.receiver.is_status_due() || is_keepalive_due {
             self.ticks_since_output = 0;
             self.receiver.take_status()
+        } else if let Some(is_standby) = self.unsent_standby.take() {
+            Record::Standby { is_standby }
         } else {
             let report = self.receiver.take_blockage_report();
             report.or_else(|| self.receiver.take_request()).or_else(|| self.sender.take_record())?
@@ -160,6 +166,16 @@ impl Session {
     /// call, and that were sent as datagrams before.
     pub fn take_resent_bytes(&mut self) -> usize {
         self.sender.take_resent_bytes()
+    }
+
+    /// Queues a [`Record::Standby`].
+    pub fn announce_standby(&mut self, is_standby: bool) {
+        self.unsent_standby = Some(is_standby);
+    }
+
+    /// Returns the value of the peer's last [`Record::Standby`], if that is new since the last call.
+    pub fn take_peer_standby(&mut self) -> Option<bool> {
+        self.unread_peer_standby.take()
     }
 
     /// Returns whether the peer has announced a missing chunk since the last call.
@@ -211,6 +227,7 @@ impl Session {
     pub fn has_output(&self) -> bool {
         self.receiver.has_output()
             || self.sender.has_output()
+            || self.unsent_standby.is_some()
             || self.ticks_since_output >= KEEPALIVE_TICK_COUNT
     }
 
@@ -229,6 +246,10 @@ impl Session {
                 Ok(())
             }
             Record::Announcement { sent_count } => self.receiver.handle_announcement(sent_count),
+            Record::Standby { is_standby } => {
+                self.unread_peer_standby = Some(is_standby);
+                Ok(())
+            }
             Record::Blockage { start, end } => {
                 self.sender.handle_blockage_report(start..end);
                 Ok(())

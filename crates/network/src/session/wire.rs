@@ -42,6 +42,8 @@ pub enum Record {
     Announcement { sent_count: u64 },
     /// No datagram has arrived of the announced chunks from `start` to before `end`, or of a later one.
     Blockage { start: u64, end: u64 },
+    /// Whether the sender discards the chunks that it receives from now on.
+    Standby { is_standby: bool },
 }
 
 /// The start of a datagram's plaintext.

@@ -46,6 +46,10 @@ impl Identity {
         Self::from_signer(KeySigner { public_key: key.get_public_key(), key: key.clone() })
     }
 
+    pub(crate) fn get_public_key(&self) -> PublicKey {
+        self.signer.public_key
+    }
+
     /// Builds the configuration of the client API, whose certificates name the host of
     /// `api_address`. Clients are authenticated above TLS.
     pub fn build_api_server_config(&self, api_address: Option<&str>) -> Arc<ServerConfig> {

@@ -57,6 +57,13 @@ pub fn get_server_name() -> ServerName<'static> {
     ServerName::try_from(SERVER_NAME).expect("SERVER_NAME is a DNS name")
 }
 
+/// Returns the server name with which a dialer selects `key` among the keys of a peer.
+#[cfg(feature = "validator")]
+pub(crate) fn format_key_name(key: &PublicKey) -> String {
+    let prefix = u64::from_be_bytes(std::array::from_fn(|index| key.0[index]));
+    format!("{prefix:016x}.{SERVER_NAME}")
+}
+
 fn start_client_config(verifier: KeyVerifier) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(build_provider())
         .with_protocol_versions(&[&rustls::version::TLS13])

@@ -8,33 +8,32 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
-use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
-use tokio_rustls::TlsConnector;
 
+use super::directory::{LinkRole, PeerLink};
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
 use super::handshake::{PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip};
+use super::mailbox::Receiver;
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
-use super::{Channel, FrameHandler, Transport};
+use super::{Channel, FrameHandler, Peer, Transport};
 use crate::dialer::Dialer;
 use crate::socket::{MAX_ROUND_TRIP, scale_timeout, set_user_timeout};
-use crate::tls::Identity;
 use crate::uplink::{PacedStream, TrafficClass};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Each new connection makes the handler resend, so a peer gets at most one per interval.
-const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A healthy connection is silent for at most two of these.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time with no input after which a connection fails. Counting timer expirations, and
@@ -45,11 +44,11 @@ const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
 /// A shorter read of a bulk connection is taken for keepalives or requests.
 const MIN_DOWNLOAD_READ_BYTES: usize = 1 << 10;
 
-/// One channel to one peer.
+/// One channel of one link.
 pub(super) struct Link<H> {
     pub(super) transport: Transport,
     pub(super) handler: Arc<H>,
-    pub(super) peer: ValidatorIndex,
+    pub(super) peer: Arc<PeerLink>,
     pub(super) channel: Channel,
 }
 
@@ -58,8 +57,9 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
     loop {
         sleep(KEEPALIVE_INTERVAL).await;
         transport.0.download_idle_count.fetch_add(1, Ordering::Relaxed);
-        for queues in &transport.0.queues {
-            queues[Channel::Bulk as usize].handle_keepalive_tick();
+        for link in transport.get_table().links.values() {
+            link.control_idle_count.fetch_add(1, Ordering::Relaxed);
+            link.get_queue(Channel::Bulk).handle_keepalive_tick();
         }
     }
 }
@@ -71,31 +71,86 @@ pub(super) async fn isolate_wakeups<F: Future>(future: F) -> F::Output {
 }
 
 impl<H: FrameHandler> Link<H> {
-    pub(super) async fn run_dialer(self, identity: Identity) {
-        let Self { peer, channel, .. } = self;
-        let peer_key = self.transport.0.config.validators[peer.as_usize()].0;
-        let mut addresses = self.transport.0.addresses[peer.as_usize()].subscribe();
-        let connector = TlsConnector::from(identity.build_peer_client_config(peer_key));
+    /// Returns when the link is closed.
+    pub(super) async fn run(self) {
+        // This also waits until the task of an earlier listener has released the send queue.
+        let connections =
+            self.peer.accepted_connections[self.channel as usize].acquire_receiver().await;
+        let mut roles = self.peer.role.subscribe();
+        loop {
+            let LinkRole { is_closed: false, is_dialer, address, .. } = roles.borrow().clone()
+            else {
+                return;
+            };
+            let is_outdated = |role: &LinkRole| {
+                role.is_closed
+                    || role.is_dialer != is_dialer
+                    || is_dialer && role.address != address
+            };
+            tokio::select! {
+                biased;
+                () = isolate_wakeups(async { drop(roles.wait_for(is_outdated).await) }) => {}
+                () = self.run_dialer(&address), if is_dialer => {}
+                () = self.run_acceptor(&connections), if !is_dialer => {}
+            }
+        }
+    }
+
+    /// Passes `frames` to the handler, or discards them in standby.
+    pub(super) async fn handle_frames(&self, frames: Vec<Bytes>) {
+        if !frames.is_empty()
+            && let Some(peer) = self.peer.find_sender(self.channel)
+        {
+            if self.channel == Channel::Control {
+                self.peer.control_idle_count.store(0, Ordering::Relaxed);
+            }
+            self.handler.handle_frames(peer, self.channel, frames).await;
+        }
+    }
+
+    /// Calls `report` if this link carries the outgoing frames to its peer.
+    pub(super) fn report_event(&self, report: fn(&H, Peer, Channel)) {
+        if let Some(peer) = self.peer.find_recipient(self.channel) {
+            report(&self.handler, peer, self.channel);
+        }
+    }
+
+    /// Reports the connection whenever it starts to carry the outgoing frames. It never returns.
+    async fn report_connection(&self) -> io::Result<Infallible> {
+        let mut roles = self.peer.role.subscribe();
+        let mut previous_state = None;
+        loop {
+            let vote_change_count = roles.borrow_and_update().vote_change_count;
+            let state = (vote_change_count, self.peer.find_recipient(self.channel));
+            if previous_state.replace(state) != Some(state) {
+                self.report_event(H::handle_connected);
+            }
+            roles.changed().await.expect("`self.peer` holds the sender");
+        }
+    }
+
+    async fn run_dialer(&self, address: &str) {
+        let (peer, channel) = (self.peer.get_member(), self.channel);
         let mut delay = MIN_RECONNECT_DELAY;
         let mut has_logged_refusal = false;
         let mut dialer = Dialer::default();
         loop {
             let start_time = Instant::now();
-            let address = addresses.borrow_and_update().clone();
-            match dial_peer(&self.transport, &mut dialer, &connector, &address, peer, channel).await
-            {
+            match dial_peer(&self.transport, &mut dialer, address, &self.peer, channel).await {
                 Ok(stream) => {
                     has_logged_refusal = false;
-                    tokio::select! {
-                        () = self.serve_connection(stream) => {}
-                        _ = isolate_wakeups(addresses.changed()) => {}
-                    }
+                    self.serve_connection(stream).await;
                     if start_time.elapsed() > KEEPALIVE_INTERVAL {
                         delay = MIN_RECONNECT_DELAY;
                     }
                 }
-                // A wrong key, ledger or version needs an operator. A stopped peer is normal.
-                Err(error) if error.kind() == io::ErrorKind::InvalidData && !has_logged_refusal => {
+                // A wrong key, ledger or version needs an operator. A stopped peer is normal, and so
+                // is one that has not learned of a pending key yet.
+                Err(error)
+                    if error.kind() == io::ErrorKind::InvalidData
+                        && !has_logged_refusal
+                        && self.peer.find_recipient(channel).is_some() =>
+                {
                     has_logged_refusal = true;
                     tracing::warn!(%peer, ?channel, address, %error, "peer handshake failed");
                 }
@@ -106,16 +161,16 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    pub(super) async fn run_acceptor(self, mut streams: mpsc::Receiver<PeerConnection>) {
-        let mut next_stream = streams.recv().await;
-        while let Some(stream) = next_stream {
+    async fn run_acceptor(&self, connections: &Receiver<'_, PeerConnection>) {
+        let mut stream = connections.receive_value().await;
+        loop {
             let next_accept_time = Instant::now() + MIN_ACCEPT_INTERVAL;
             let mut replacement = pin!(isolate_wakeups(async {
-                let stream = streams.recv().await;
+                let stream = connections.receive_value().await;
                 sleep_until(next_accept_time).await;
                 stream
             }));
-            next_stream = tokio::select! {
+            stream = tokio::select! {
                 biased;
                 stream = &mut replacement => stream,
                 () = self.serve_connection(stream) => replacement.await,
@@ -125,7 +180,7 @@ impl<H: FrameHandler> Link<H> {
 
     async fn serve_connection(&self, connection: PeerConnection) {
         let PeerConnection { stream, round_trip } = connection;
-        let Self { peer, channel, .. } = *self;
+        let (peer, channel) = (self.peer.get_member(), self.channel);
         let setup = if channel == Channel::Bulk {
             inspect_socket(&stream, |socket| SockRef::from(socket).try_clone()).map(Either::Right)
         } else {
@@ -133,20 +188,28 @@ impl<H: FrameHandler> Link<H> {
         };
         // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
         let (mut reader, writer) = tokio::io::split(stream);
-        let queue = self.transport.get_queue(peer, channel).open();
+        let queue = self.peer.get_queue(channel).open();
         tracing::debug!(%peer, ?channel, "link connected");
-        self.handler.handle_connected(peer, channel);
-        let Err(error) = match setup {
-            Ok(Either::Left(setup)) => self.run_session(setup, &mut reader, writer, &queue).await,
-            Err(error) => Err(error),
-            // The writer goes first: the reader may use up the task's cooperative budget.
-            Ok(Either::Right(socket)) => tokio::select! {
-                biased;
-                result = self.write_frames(writer, &queue) => result,
-                result = self.read_frames(&mut reader, &socket, round_trip) => result,
-            },
+        let transfer = async {
+            match setup {
+                Ok(Either::Left(setup)) => {
+                    self.run_session(setup, &mut reader, writer, &queue).await
+                }
+                Err(error) => Err(error),
+                // The writer goes first: the reader may use up the task's cooperative budget.
+                Ok(Either::Right(socket)) => tokio::select! {
+                    biased;
+                    result = self.write_frames(writer, &queue) => result,
+                    result = self.read_frames(&mut reader, &socket, round_trip) => result,
+                },
+            }
         };
-        self.handler.handle_disconnected(peer, channel);
+        let Err(error) = tokio::select! {
+            biased;
+            result = isolate_wakeups(self.report_connection()) => result,
+            result = transfer => result,
+        };
+        self.report_event(H::handle_disconnected);
         if error.kind() == io::ErrorKind::InvalidData {
             tracing::warn!(%peer, ?channel, %error, "peer violated the link protocol");
         } else {
@@ -165,7 +228,7 @@ impl<H: FrameHandler> Link<H> {
         while scale_timeout(MEASUREMENT_DELAY, round_trip) > MEASUREMENT_DELAY {
             sleep(MAX_RECONNECT_DELAY).await;
             if get_silence() >= MEASUREMENT_DELAY
-                && let Ok(sample) = measure_round_trip(&self.transport, self.peer).await
+                && let Ok(sample) = measure_round_trip(&self.transport, &self.peer).await
             {
                 round_trip = round_trip.min(sample);
                 set_round_trip(round_trip);
@@ -189,9 +252,7 @@ impl<H: FrameHandler> Link<H> {
                     }
                 }
                 WriterStep::WriteKeepalive => writer.write_u32_le(KEEPALIVE_LENGTH).await?,
-                WriterStep::ReportRecovery => {
-                    self.handler.handle_connected(self.peer, self.channel);
-                }
+                WriterStep::ReportRecovery => self.report_event(H::handle_connected),
             }
             writer.flush().await?;
         }
@@ -226,9 +287,7 @@ impl<H: FrameHandler> Link<H> {
                     if std::mem::take(&mut has_user_timeout) {
                         set_user_timeout(socket, None)?;
                     }
-                    if !frames.is_empty() {
-                        self.handler.handle_frames(self.peer, self.channel, frames).await;
-                    }
+                    self.handle_frames(frames).await;
                     if result? >= READ_BUDGET_BYTES {
                         tokio::task::yield_now().await;
                     }
@@ -240,7 +299,7 @@ impl<H: FrameHandler> Link<H> {
                     let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
                     // Loss can stall TCP for seconds, and a failure discards the responses in flight.
                     // That is worth the wait only while other connections keep the download going.
-                    let control = self.transport.get_queue(self.peer, Channel::Control);
+                    let control = self.peer.get_queue(Channel::Control);
                     let has_path_worked = control.get_connection_age() >= Some(silence);
                     let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
                     let may_wait = has_path_worked && idle_time < silence_timeout;

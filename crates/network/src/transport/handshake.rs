@@ -1,18 +1,20 @@
-//! Connection set-up: mutual TLS, then one hello in each direction, the dialer's first.
+//! Connection set-up: mutual TLS, then one hello in each direction, the dialer's first. On the
+//! bulk channel, the side in the later validator set then sends the changes that the other lacks.
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{Digest, ValidatorIndex};
-use rustls::ServerConfig;
+use kiravale_types::{Committee, Digest, MemberId, PublicKey};
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
-use super::{Channel, Transport, TransportConfig};
+use super::directory::{LinkRole, PeerLink};
+use super::{Channel, Transport};
 use crate::dialer::Dialer;
 use crate::handshake_limiter::HandshakeLimiter;
 use crate::resolver::resolve_address;
@@ -21,6 +23,9 @@ use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
 pub const PROTOCOL_VERSION: u16 = 4;
+/// The version of the hello, the set exchange and the range download. These formats are frozen: every
+/// later [`PROTOCOL_VERSION`] speaks them, so that a validator that missed an activation gets its seal.
+pub const SYNC_PROTOCOL_VERSION: u16 = 4;
 /// The dialer's first byte follows TCP's handshake at once, whatever the round trip.
 const FIRST_BYTE_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -41,18 +46,16 @@ pub(super) struct PeerConnection {
     pub round_trip: Duration,
 }
 
-/// The services of the peer port, of which ALPN selects one.
-pub(super) struct PeerServices {
-    /// `None` in a validator that does not vote.
-    links: Option<Arc<ServerConfig>>,
-    set_exchange: Arc<ServerConfig>,
-    link_limiter: HandshakeLimiter,
-    /// It is separate, because a peer in another set keeps failing the handshakes of its links.
-    exchange_limiter: HandshakeLimiter,
+/// The limits of the two services of the peer port, of which ALPN selects one.
+#[derive(Default)]
+pub(super) struct HandshakeLimiters {
+    links: HandshakeLimiter,
+    /// It is separate, because a peer with an unknown key keeps failing the handshakes of its links.
+    set_exchange: HandshakeLimiter,
 }
 
 /// On the wire: lowest and highest version (`u16`, little-endian), ledger id, channel (`u8`),
-/// number of the validator set (`u64`). Every version keeps this layout.
+/// number of the newest known validator set (`u64`). Every version keeps this layout.
 struct Hello {
     versions: RangeInclusive<u16>,
     ledger_id: Digest,
@@ -60,45 +63,56 @@ struct Hello {
     set_number: u64,
 }
 
-impl PeerServices {
-    pub fn new(links: Option<Arc<ServerConfig>>, set_exchange: Arc<ServerConfig>) -> Self {
-        let (link_limiter, exchange_limiter) = Default::default();
-        Self { links, set_exchange, link_limiter, exchange_limiter }
-    }
-}
-
 /// Opens `channel` to `peer`.
 pub(super) async fn dial_peer(
     transport: &Transport,
     dialer: &mut Dialer<PeerConnection>,
-    connector: &TlsConnector,
     address: &str,
-    peer: ValidatorIndex,
+    peer: &PeerLink,
     channel: Channel,
 ) -> io::Result<PeerConnection> {
+    let connector = TlsConnector::from(peer.identity.build_peer_client_config(peer.peer_key));
+    let name =
+        ServerName::try_from(tls::format_key_name(&peer.peer_key)).map_err(io::Error::other)?;
     let start_attempt = |timeouts| {
-        connect_peer(transport.clone(), connector.clone(), address.to_owned(), peer, timeouts)
+        connect_peer(
+            transport.clone(),
+            (connector.clone(), name.clone()),
+            address.to_owned(),
+            peer.get_member(),
+            timeouts,
+        )
     };
     // Only one attempt sends a hello, because each hello replaces the peer's previous connection.
     let PeerConnection { mut stream, round_trip } = dialer.dial_peer(start_attempt).await?;
     let handshake = async {
-        let (own_hello, sent_at) = (Hello::new(&transport.0.config, channel), Instant::now());
+        let committee = select_committee(transport, channel);
+        let (own_hello, sent_at) = (Hello::new(&committee, channel), Instant::now());
         own_hello.write_to(&mut stream).await?;
-        own_hello.check_compatibility(&Hello::read_from(&mut stream).await?)?;
-        Ok(PeerConnection { stream, round_trip: round_trip.min(sent_at.elapsed()) })
+        let peer_hello = Hello::read_from(&mut stream).await?;
+        let round_trip = round_trip.min(sent_at.elapsed());
+        own_hello.check_compatibility(&peer_hello)?;
+        transfer_set_changes(transport, &mut stream, committee, peer, &peer_hello).await?;
+        Ok(PeerConnection { stream, round_trip })
     };
     timeout(scale_timeout(MIN_HELLO_TIMEOUT, round_trip), handshake).await?
 }
 
 /// Returns the round trip of a new TLS handshake with `peer`. It is that of a set exchange, which a peer
-/// with any index accepts. TCP's handshake would only show the distance of a proxy.
+/// with any id accepts. TCP's handshake would only show the distance of a proxy.
 pub(super) async fn measure_round_trip(
     transport: &Transport,
-    peer: ValidatorIndex,
+    peer: &PeerLink,
 ) -> io::Result<Duration> {
     let connector = TlsConnector::from(tls::build_set_exchange_client_config());
-    let address = transport.0.addresses[peer.as_usize()].borrow().clone();
-    let connection = connect_peer(transport.clone(), connector, address, peer, DialTimeouts::SHORT);
+    let LinkRole { address, member, .. } = peer.role.borrow().clone();
+    let connection = connect_peer(
+        transport.clone(),
+        (connector, tls::get_server_name()),
+        address,
+        member,
+        DialTimeouts::SHORT,
+    );
     Ok(connection.await?.round_trip)
 }
 
@@ -106,12 +120,12 @@ pub(super) async fn measure_round_trip(
 #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
 async fn connect_peer(
     transport: Transport,
-    connector: TlsConnector,
+    (connector, server_name): (TlsConnector, ServerName<'static>),
     address: String,
-    peer: ValidatorIndex,
+    peer: MemberId,
     timeouts: DialTimeouts,
 ) -> io::Result<PeerConnection> {
-    let (transport, connector) = (&transport, &connector);
+    let (transport, connector, server_name) = (&transport, &connector, &server_name);
     let authenticate = |socket_address| async move {
         let socket = socket::connect_socket(socket_address, timeouts.connect).await?;
         #[cfg(feature = "fault-injection")]
@@ -120,18 +134,18 @@ async fn connect_peer(
         transport.get_emulator().assign_peer(&socket, peer);
         let socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket);
         let started_at = Instant::now();
-        let stream = connector.connect(tls::get_server_name(), socket).await?.into();
+        let stream = connector.connect(server_name.clone(), socket).await?.into();
         Ok(PeerConnection { stream, round_trip: started_at.elapsed() })
     };
     socket::try_addresses(resolve_address(&address).await?, timeouts.attempt, authenticate).await
 }
 
-/// Authenticates an incoming link. It returns `None` for a connection that it has served itself.
+/// Serves a set exchange, or authenticates a connection and passes it to its link.
 pub(super) async fn accept_peer(
     transport: &Transport,
-    services: &PeerServices,
+    limiters: &HandshakeLimiters,
     socket: TcpStream,
-) -> io::Result<Option<(ValidatorIndex, Channel, PeerConnection)>> {
+) -> io::Result<()> {
     socket::configure_stream(&socket)?;
     let address = socket.peer_addr()?.ip();
     #[cfg(feature = "fault-injection")]
@@ -144,35 +158,58 @@ pub(super) async fn accept_peer(
         timeout_at(deadline, LazyConfigAcceptor::new(Default::default(), socket)).await??;
     let protocol = start.client_hello().alpn().and_then(|mut protocols| protocols.next());
     let is_exchange = protocol == Some(tls::SET_EXCHANGE_PROTOCOL);
-    let exchange = transport.0.set_exchange.get().filter(|_| is_exchange);
-    let (config, limiter) = match (exchange, &services.links) {
-        (Some(_), _) => (&services.set_exchange, &services.exchange_limiter),
-        (None, Some(config)) if !is_exchange => (config, &services.link_limiter),
-        (None, _) => return Ok(None),
-    };
+    let limiter = if is_exchange { &limiters.set_exchange } else { &limiters.links };
     let permit = limiter.acquire_permit(address, &mut start.io).await?;
+    let table = transport.get_table();
+    let link_server = table.find_link_server(start.client_hello().server_name());
+    let (own_key, config) = match link_server {
+        _ if is_exchange => (None, &table.exchange_server_config),
+        Some((own_key, config)) => (Some(*own_key), config),
+        None => return Ok(()),
+    };
     let started_at = Instant::now();
     let mut stream: PeerStream =
         timeout_at(deadline, start.into_stream(config.clone())).await??.into();
     let round_trip = started_at.elapsed();
-    if let Some(exchange) = exchange {
-        return exchange.run_exchange(stream, round_trip).await.map(|()| None);
-    }
-    let peer = identify_peer(transport, &stream)
+    let Some(own_key) = own_key else {
+        return transport.get_set_exchange().run_exchange(stream, round_trip).await;
+    };
+    let peer = find_peer_key(&stream)
+        .and_then(|peer_key| transport.get_table().links.get(&(own_key, peer_key)).cloned())
         .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
     permit.refund_address();
     #[cfg(feature = "fault-injection")]
-    transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer);
+    transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer.get_member());
     let handshake = async {
         let peer_hello = Hello::read_from(&mut stream).await?;
-        let channel = peer_hello.channel;
-        let own_hello = Hello::new(&transport.0.config, channel);
+        let (channel, committee) =
+            (peer_hello.channel, select_committee(transport, peer_hello.channel));
+        let own_hello = Hello::new(&committee, channel);
         // The reply precedes the check, so that the dialer can log the cause of a refusal.
         own_hello.write_to(&mut stream).await?;
         own_hello.check_compatibility(&peer_hello)?;
-        Ok(Some((peer, channel, PeerConnection { stream, round_trip })))
+        transfer_set_changes(transport, &mut stream, committee, &peer, &peer_hello).await?;
+        let connection = PeerConnection { stream, round_trip };
+        peer.accepted_connections[channel as usize].replace_value(connection);
+        Ok(())
     };
     timeout_at(deadline, handshake).await?
+}
+
+/// `committee` is the set of this side's hello.
+async fn transfer_set_changes(
+    transport: &Transport,
+    stream: &mut PeerStream,
+    committee: Arc<Committee>,
+    peer: &PeerLink,
+    peer_hello: &Hello,
+) -> io::Result<()> {
+    if peer_hello.channel != Channel::Bulk {
+        return Ok(());
+    }
+    let is_authorized = committee.find_validator(&peer.peer_key).is_some();
+    let exchange = transport.get_set_exchange();
+    exchange.transfer_changes(stream, committee, peer_hello.set_number, || is_authorized).await
 }
 
 pub(super) fn inspect_socket<T>(stream: &PeerStream, inspect: impl FnOnce(&TcpStream) -> T) -> T {
@@ -183,18 +220,17 @@ pub(super) fn inspect_socket<T>(stream: &PeerStream, inspect: impl FnOnce(&TcpSt
     inspect(socket)
 }
 
-fn identify_peer(transport: &Transport, stream: &PeerStream) -> Option<ValidatorIndex> {
-    let key = tls::parse_certificate_key(stream.get_ref().1.peer_certificates()?.first()?).ok()?;
-    transport.iter_peers().find(|peer| transport.0.config.validators[peer.as_usize()].0 == key)
+fn find_peer_key(stream: &PeerStream) -> Option<PublicKey> {
+    tls::parse_certificate_key(stream.get_ref().1.peer_certificates()?.first()?).ok()
 }
 
 impl Hello {
-    fn new(config: &TransportConfig, channel: Channel) -> Self {
+    fn new(committee: &Committee, channel: Channel) -> Self {
         Self {
-            versions: PROTOCOL_VERSION..=PROTOCOL_VERSION,
-            ledger_id: config.ledger_id,
+            versions: get_version(channel)..=get_version(channel),
+            ledger_id: *committee.get_ledger_id(),
             channel,
-            set_number: config.set_number,
+            set_number: committee.get_number(),
         }
     }
 
@@ -222,16 +258,17 @@ impl Hello {
     }
 
     fn check_compatibility(&self, peer: &Self) -> io::Result<()> {
-        let message = if !peer.versions.contains(&PROTOCOL_VERSION) {
+        let expected = get_version(self.channel);
+        let message = if !peer.versions.contains(&expected) {
             let version = *peer.versions.end();
-            let older = if version < PROTOCOL_VERSION { "that" } else { "this" };
+            let older = if version < expected { "that" } else { "this" };
             format!(
-                "peer has validator protocol version {version}, expected {PROTOCOL_VERSION}: \
+                "peer has validator protocol version {version}, expected {expected}: \
                  upgrade {older} validator"
             )
         } else if peer.ledger_id != self.ledger_id {
             format!("peer has ledger id {}, expected {}", peer.ledger_id, self.ledger_id)
-        } else if peer.set_number != self.set_number {
+        } else if peer.set_number != self.set_number && self.channel != Channel::Bulk {
             format!("peer is in validator set {}, expected {}", peer.set_number, self.set_number)
         } else if peer.channel != self.channel {
             format!("peer opened channel {:?}, expected {:?}", peer.channel, self.channel)
@@ -240,6 +277,18 @@ impl Hello {
         };
         Err(build_error(message))
     }
+}
+
+/// The core's frames do not name their set, so their channels open only within one.
+fn select_committee(transport: &Transport, channel: Channel) -> Arc<Committee> {
+    match channel {
+        Channel::Bulk => transport.get_set_exchange().get_committee(),
+        _ => transport.get_table().committee.clone(),
+    }
+}
+
+fn get_version(channel: Channel) -> u16 {
+    if channel == Channel::Bulk { SYNC_PROTOCOL_VERSION } else { PROTOCOL_VERSION }
 }
 
 fn build_error(message: String) -> io::Error {

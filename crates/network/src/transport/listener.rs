@@ -6,16 +6,13 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use super::handshake::{PeerConnection, PeerServices, accept_peer};
+use super::handshake::{HandshakeLimiters, accept_peer};
 use super::{Channel, Transport};
-use crate::tls::Identity;
 
 /// Concurrent handshakes that are allowed in addition to one per link.
 const SPARE_HANDSHAKE_COUNT: usize = 128;
@@ -24,25 +21,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Anyone can cause a refusal, so refusals are logged at a limited rate.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The input of each link on which the peer dials.
-pub(super) type Routes = HashMap<(ValidatorIndex, Channel), mpsc::Sender<PeerConnection>>;
-
-/// Without `routes`, it accepts only exchanges of validator-set changes.
-pub(super) async fn accept_peers(
-    transport: Transport,
-    listener: TcpListener,
-    identity: &Identity,
-    routes: Option<Routes>,
-    io_runtime: &Handle,
-) {
-    let config = &transport.0.config;
-    let dialers = config.validators.iter().take(config.own_index.as_usize());
-    let dialer_keys = dialers.map(|(key, _)| *key).collect();
-    let services = Arc::new(PeerServices::new(
-        routes.is_some().then(|| identity.build_peer_server_config(dialer_keys)),
-        identity.build_set_exchange_server_config(),
-    ));
-    let routes = routes.unwrap_or_default();
+pub(super) async fn accept_peers(transport: Transport, listener: TcpListener, io_runtime: &Handle) {
+    let limiters = Arc::new(HandshakeLimiters::default());
     let mut tasks = JoinSet::new();
     // Oldest first.
     let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
@@ -54,41 +34,40 @@ pub(super) async fn accept_peers(
         }
     };
     loop {
-        tokio::select! {
-                    biased;
-                    Some(outcome) = tasks.join_next() => match outcome {
-                        Ok((_, Ok(Some((peer, channel, stream))))) => {
-                            // If an earlier connection still waits for the link, the peer redials.
-                            if let Some(route) = routes.get(&(peer, channel)) {
-        let _ = route.try_send(stream);
-        }
-                        }
-                        Ok((address, Err::<_, io::Error>(error)))
-                            if error.kind() == io::ErrorKind::InvalidData =>
-                        {
-                            log_refusal(io::Error::other(format!("{address}: {error}")));
-                        }
-                        _ => {}
-                    },
-                    accepted = accept_socket(&listener, io_runtime) => match accepted {
-                        Ok((socket, address)) => {
-                            handshakes.retain(|(_, task)| !task.is_finished());
-                            if handshakes.len() >= routes.len() + SPARE_HANDSHAKE_COUNT {
-                                evict_handshake(&mut handshakes);
-                            }
-                            let (transport, services) = (transport.clone(), services.clone());
-                            let task = tasks.spawn(async move {
-                                (address, accept_peer(&transport, &services, socket).await)
-                            });
-                            handshakes.push((address.ip(), task));
-                        }
-                        Err(error) => {
-                            log_refusal(error);
-                            sleep(ACCEPT_RETRY_DELAY).await;
-                        }
-                    },
+        let accepted = tokio::select! {
+            biased;
+            Some(outcome) = tasks.join_next() => {
+                if let Ok((address, Err::<(), io::Error>(error))) = outcome
+                    && error.kind() == io::ErrorKind::InvalidData
+                {
+                    log_refusal(io::Error::other(format!("{address}: {error}")));
                 }
+                continue;
+            }
+            accepted = accept_socket(&listener, io_runtime) => accepted,
+        };
+        match accepted {
+            Ok((socket, address)) => {
+                handshakes.retain(|(_, task)| !task.is_finished());
+                if handshakes.len() >= count_accepted_channels(&transport) + SPARE_HANDSHAKE_COUNT {
+                    evict_handshake(&mut handshakes);
+                }
+                let (transport, limiters) = (transport.clone(), limiters.clone());
+                let handshake =
+                    async move { (address, accept_peer(&transport, &limiters, socket).await) };
+                handshakes.push((address.ip(), tasks.spawn(handshake)));
+            }
+            Err(error) => {
+                log_refusal(error);
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
     }
+}
+
+fn count_accepted_channels(transport: &Transport) -> usize {
+    let table = transport.get_table();
+    table.links.values().filter(|link| !link.role.borrow().is_dialer).count() * Channel::ALL.len()
 }
 
 /// Accepts a socket whose readiness events go to `runtime`.

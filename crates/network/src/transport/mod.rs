@@ -1,8 +1,11 @@
 //! Framed, authenticated links between validators.
 //!
-//! Each pair of validators has one TCP connection per [`Channel`], used in both directions so that
-//! acknowledgements travel with data. The validator with the lower index dials. Control and lane
-//! frames travel in a [`crate::session`], which uses datagrams while the path allows it.
+//! A transport belongs to the process, and [`Transport::update_membership`] moves it to another
+//! validator set. It does not know the set of a frame: peers in different sets stay connected.
+//!
+//! A link has one TCP connection per [`Channel`], used in both directions so that acknowledgements
+//! travel with data. The member with the lower id dials. Control and lane frames travel in a
+//! [`crate::session`], which uses datagrams while the path allows it.
 //!
 //! | Event | Reaction |
 //! |---|---|
@@ -10,6 +13,10 @@
 //! | A connection fails, or is silent for 3 to 4 s and for three round trips | Its queue is discarded; `handle_disconnected`; the dialer reconnects |
 //! | A frame is sent with no connection | The frame is dropped |
 //! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
+//! | A key becomes pending | Its links connect. Its frames are delivered without a member, and none are sent to it |
+//! | A pending key enters the set | Its links carry the frames of its member; `handle_connected` |
+//! | A key leaves the set | Its links deliver nothing more, and close |
+//! | A peer stops or starts voting | `handle_disconnected` or `handle_connected`, for the control and lane channels |
 //!
 //! So the frames of one channel and urgency arrive in order and at most once, and a sender gets a
 //! call to [`FrameHandler::handle_connected`] after every gap. The exception is a lost lane chunk:
@@ -17,36 +24,40 @@
 
 mod cipher;
 mod connection;
+mod directory;
 mod endpoint;
 mod framing;
 mod handshake;
 mod io_thread;
 mod listener;
+mod mailbox;
+mod outbox;
 mod send_queue;
 mod session_link;
 mod set_exchange;
+mod tasks;
 
 use std::num::NonZeroU32;
-use std::sync::atomic::AtomicU32;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_types::{Committee, Digest, PublicKey, SecretKey, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Committee, MemberId, PublicKey, SecretKey, ValidatorSet};
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
 
 #[cfg(feature = "fault-injection")]
 use crate::emulation::NetworkEmulator;
 use crate::session::LinkCounters;
-use crate::tls::Identity;
 use crate::uplink::Uplink;
-pub use handshake::PROTOCOL_VERSION;
-use io_thread::IoThread;
+use directory::{Directory, LinkTable, PeerLink};
+pub use directory::{Membership, PendingValidator};
+pub use handshake::{PROTOCOL_VERSION, SYNC_PROTOCOL_VERSION};
+use mailbox::Mailbox;
+pub use outbox::Outbox;
 pub use send_queue::Priority;
-use send_queue::SendQueue;
 pub use set_exchange::SetExchange;
 
 /// A class of traffic. Each has its own connection, so that none delays another.
@@ -60,21 +71,13 @@ pub enum Channel {
     Bulk,
 }
 
-/// The identity of this validator and the addresses of all.
-#[derive(Debug, Clone)]
-pub struct TransportConfig {
-    /// Peers with another ledger id are refused.
-    pub ledger_id: Digest,
-    /// Peers in a validator set with another number are refused, because its indexes differ.
-    pub set_number: u64,
-    /// This validator's index in `validators`.
-    pub own_index: ValidatorIndex,
-    /// This validator's key.
-    pub key: SecretKey,
-    /// The key and `host:port` of every validator, by index.
-    pub validators: Vec<(PublicKey, String)>,
-    /// The speed of this validator's link.
-    pub uplink_mbit_s: NonZeroU32,
+/// The authenticated other end of a link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Peer {
+    /// The key that it has proven.
+    pub key: PublicKey,
+    /// `None` while `key` is pending, so that it cannot speak for a member.
+    pub member: Option<MemberId>,
 }
 
 /// The receiver of a transport's frames. Its methods run on the task of the connection. All
@@ -86,20 +89,20 @@ pub trait FrameHandler: Send + Sync + 'static {
     /// backpressure to `peer`. The future is dropped if the connection ends.
     fn handle_frames(
         &self,
-        peer: ValidatorIndex,
+        peer: Peer,
         channel: Channel,
         frames: Vec<Bytes>,
     ) -> impl Future<Output = ()> + Send;
 
     /// Reports that earlier frames to `peer` may have been lost and that new ones can be sent.
     /// It must not block.
-    fn handle_connected(&self, peer: ValidatorIndex, channel: Channel);
+    fn handle_connected(&self, peer: Peer, channel: Channel);
 
     /// Reports that the connection was closed or has failed. It must not block.
-    fn handle_disconnected(&self, _peer: ValidatorIndex, _channel: Channel) {}
+    fn handle_disconnected(&self, _peer: Peer, _channel: Channel) {}
 
     /// Reports that `peer` has just sent frames that have not arrived. It must not block.
-    fn handle_delayed_frames(&self, _peer: ValidatorIndex, _channel: Channel) {}
+    fn handle_delayed_frames(&self, _peer: Peer, _channel: Channel) {}
 
     /// Reports the time from the queueing of a control or lane frame until a chunk of it left.
     fn record_send_delay(&self, _channel: Channel, _delay: Duration) {}
@@ -109,35 +112,25 @@ pub trait FrameHandler: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Transport(Arc<Shared>);
 
-/// Queues frames and wakes their writers when it is dropped, so that the frames for one connection
-/// share a TLS record and a system call.
-pub struct Outbox<'a> {
-    transport: &'a Transport,
-    /// The writers that must be woken, in the order of their first frames, and as a set by channel.
-    pending_links: Vec<(ValidatorIndex, Channel)>,
-    pending_peers: [ValidatorSet; Channel::ALL.len()],
-}
-
 /// Why [`Transport::send_bulk`] did not queue a frame.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum SendError {
-    #[error("no connection to validator {0}")]
-    Disconnected(ValidatorIndex),
+    #[error("no connection to member {0}")]
+    Disconnected(MemberId),
     #[error("frame of {frame_bytes} bytes exceeds the limit of {max_bytes}")]
     Oversized { frame_bytes: usize, max_bytes: usize },
 }
 
 struct Shared {
-    config: TransportConfig,
-    /// By validator index, then channel. This validator's own queues are never connected.
-    queues: Vec<[SendQueue; Channel::ALL.len()]>,
+    directory: Mutex<Directory>,
+    /// It is replaced only under the lock of `directory`.
+    table: watch::Sender<Arc<LinkTable>>,
+    listeners: Mailbox<Option<TcpListener>>,
     endpoint: endpoint::Endpoint,
     counters: [LinkCounters; Channel::ALL.len()],
     uplink: Uplink,
-    /// By validator index, the address to dial.
-    addresses: Vec<watch::Sender<String>>,
-    set_exchange: OnceLock<SetExchange>,
+    set_exchange: SetExchange,
     /// The keepalive intervals that have ended since any bulk connection received part of a download.
     download_idle_count: AtomicU32,
     #[cfg(feature = "fault-injection")]
@@ -174,141 +167,119 @@ impl Channel {
     }
 }
 
-impl TransportConfig {
-    /// Takes the ledger id, keys and peer addresses from `committee`. The uplink is unlimited.
-    pub fn from_committee(
-        committee: &Committee,
-        own_index: ValidatorIndex,
-        key: SecretKey,
-    ) -> Self {
-        let descriptors = committee.get_validators().iter().map(|member| &member.validator);
-        let validators = descriptors
-            .map(|descriptor| (descriptor.public_key, descriptor.peer_address.clone()))
-            .collect();
-        Self {
-            ledger_id: *committee.get_ledger_id(),
-            set_number: committee.get_number(),
-            own_index,
-            key,
-            validators,
-            uplink_mbit_s: NonZeroU32::MAX,
-        }
-    }
-}
-
 impl Transport {
-    /// Creates the send queues. Nothing connects before [`Transport::run`].
-    pub fn new(config: TransportConfig) -> Self {
-        let addresses = config.validators.iter().map(|(_, address)| address.clone());
+    /// Creates the send queues. Nothing connects before [`Transport::run`] and
+    /// [`Transport::set_listener`]. `uplink_mbit_s` is the speed of this validator's link.
+    pub fn new(membership: Membership, uplink_mbit_s: NonZeroU32) -> Self {
+        let Membership { committee, key, .. } = membership.clone();
+        let (pending_validators, next_key, address_overrides) = Default::default();
+        let directory = Directory {
+            membership,
+            vote_change_count: 0,
+            pending_validators,
+            next_key,
+            address_overrides,
+        };
         Self(Arc::new(Shared {
-            addresses: addresses.map(watch::Sender::new).collect(),
-            set_exchange: OnceLock::new(),
+            table: watch::Sender::new(Arc::new(directory.build_table(None))),
+            directory: Mutex::new(directory),
+            listeners: Mailbox::default(),
             download_idle_count: AtomicU32::new(0),
             endpoint: endpoint::Endpoint::default(),
             counters: Default::default(),
-            uplink: Uplink::new(config.uplink_mbit_s),
-            queues: config.validators.iter().map(|_| Channel::ALL.map(SendQueue::new)).collect(),
+            uplink: Uplink::new(uplink_mbit_s),
             #[cfg(feature = "fault-injection")]
-            emulator: NetworkEmulator::new(config.own_index, config.validators.len()),
-            config,
+            emulator: NetworkEmulator::new(&committee, &key.get_public_key()),
+            set_exchange: SetExchange::new(committee, key),
         }))
     }
 
-    /// Accepts peers on `listener`, dials the others and keeps every link connected. Call it once.
-    /// The future never completes; dropping it closes the listener and the connections.
-    ///
-    /// Control and lane connections run on a thread that this function starts. Bulk connections
-    /// and incoming handshakes run on the caller's runtime, so that they cannot delay the others.
-    ///
-    /// # Panics
-    ///
-    /// If `handler` panics, or the operating system refuses the thread.
-    pub async fn run<H: FrameHandler>(self, listener: TcpListener, handler: H) {
-        let io_thread = IoThread::start().await;
-        let (io_runtime, caller_runtime) = (io_thread.get_handle(), &Handle::current());
-        let handler = Arc::new(handler);
-        let identity = Identity::new(&self.0.config.key);
-        let mut tasks = JoinSet::new();
-        let mut routes = listener::Routes::new();
-        for peer in self.iter_peers() {
-            for channel in Channel::ALL {
-                let runtime = if channel == Channel::Bulk { caller_runtime } else { io_runtime };
-                let (transport, handler) = (self.clone(), handler.clone());
-                let link = connection::Link { transport, handler, peer, channel };
-                if self.0.config.own_index < peer {
-                    tasks.spawn_on(link.run_dialer(identity.clone()), runtime);
-                } else {
-                    let (sender, receiver) = mpsc::channel(1);
-                    routes.insert((peer, channel), sender);
-                    tasks.spawn_on(link.run_acceptor(receiver), runtime);
-                }
-            }
-        }
-        tasks.spawn_on(connection::run_keepalive_timer(self.clone()), io_runtime);
-        tasks.spawn_on(self.clone().run_session_timer(), io_runtime);
-        tasks.spawn_on(self.0.uplink.clone().run_scheduler(), io_runtime);
-        if let Ok(address) = listener.local_addr() {
-            tasks.spawn_on(self.clone().run_endpoint(address), io_runtime);
-        }
-        // With a budget, due datagrams would queue behind the links, and TCP would overtake them.
-        #[cfg(feature = "fault-injection")]
-        tasks.spawn_on(tokio::task::unconstrained(self.clone().run_delay_queues()), io_runtime);
-        tokio::select! {
-            () = listener::accept_peers(self, listener, &identity, Some(routes), io_runtime) => {}
-            // A task ends only by a panic, or by cancellation when the runtime shuts down.
-            Some(Err(error)) = tasks.join_next() => {
-                if let Ok(panic) = error.try_into_panic() {
-                    std::panic::resume_unwind(panic);
-                }
-            }
-        }
+    /// Replaces the peer port, which reconnects every link. With `None` there are no connections.
+    pub fn set_listener(&self, listener: Option<TcpListener>) {
+        self.0.listeners.replace_value(listener);
     }
 
-    /// Lets `exchange` serve the peers that dial for it. Call it once.
-    pub fn attach_set_exchange(&self, exchange: SetExchange) {
-        let _ = self.0.set_exchange.set(exchange);
+    /// Moves to another validator set, own key or role. Any thread may call it.
+    ///
+    /// The links between keys that remain keep their connections and queued frames. Once it has
+    /// returned, no read of a retired key's link reaches the handler.
+    pub fn update_membership(&self, membership: Membership) {
+        self.update_directory(|directory| {
+            directory.vote_change_count +=
+                u64::from(directory.membership.is_voter != membership.is_voter);
+            directory.membership = membership;
+        });
     }
 
-    /// Replaces [`Transport::run`] in a validator that does not vote: it serves only the attached
-    /// [`SetExchange`].
-    pub async fn run_without_links(self, listener: TcpListener) {
-        let identity = Identity::new(&self.0.config.key);
-        listener::accept_peers(self, listener, &identity, None, &Handle::current()).await;
+    /// Replaces the keys to which links are opened before their seal. `next_key` is this validator's
+    /// own next key, which gets links while it is among `validators`.
+    pub fn update_pending_validators(
+        &self,
+        validators: Vec<PendingValidator>,
+        next_key: Option<SecretKey>,
+    ) {
+        self.update_directory(|it| (it.pending_validators, it.next_key) = (validators, next_key));
+    }
+
+    /// Returns the exchange that the peer port serves, and that the handshakes of links feed.
+    pub fn get_set_exchange(&self) -> &SetExchange {
+        &self.0.set_exchange
     }
 
     /// Queues `frame` for `peer`. It never blocks, and any thread may call it.
-    pub fn send(&self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
+    pub fn send(&self, peer: MemberId, channel: Channel, frame: Bytes) {
         self.create_outbox().send(peer, channel, frame);
     }
 
-    /// Queues `frame` for every peer, without copying it. It never blocks.
+    /// Queues `frame` for every other validator of the set, without copying it. It never blocks.
     pub fn broadcast(&self, channel: Channel, frame: Bytes) {
         self.create_outbox().broadcast(channel, frame);
     }
 
     /// Starts a group of frames that are written together.
-    pub fn create_outbox(&self) -> Outbox<'_> {
-        Outbox { transport: self, pending_links: Vec::new(), pending_peers: Default::default() }
+    pub fn create_outbox(&self) -> Outbox {
+        Outbox::new(self.get_table())
     }
 
     /// Queues `frame` on [`Channel::Bulk`], and waits while that queue is full.
-    pub async fn send_bulk(&self, peer: ValidatorIndex, frame: Bytes) -> Result<(), SendError> {
+    pub async fn send_bulk(&self, peer: MemberId, frame: Bytes) -> Result<(), SendError> {
         check_frame_size(Channel::Bulk, &frame)?;
-        match self.find_queue(peer, Channel::Bulk) {
-            Some(queue) if queue.push_when_ready(frame).await => Ok(()),
+        match self.get_table().find_member_link(peer) {
+            Some(link) if link.get_queue(Channel::Bulk).push_when_ready(frame).await => Ok(()),
             _ => Err(SendError::Disconnected(peer)),
         }
     }
 
-    /// Returns the peers that have a connection on `channel`.
-    pub fn get_connected_peers(&self, channel: Channel) -> ValidatorSet {
-        self.iter_peers().filter(|&peer| self.get_queue(peer, channel).is_connected()).collect()
+    /// Returns whether `peer` has a connection on `channel`, which may be in standby.
+    pub fn is_connected(&self, peer: MemberId, channel: Channel) -> bool {
+        self.get_table()
+            .find_member_link(peer)
+            .is_some_and(|it| it.get_queue(channel).is_connected())
     }
 
-    /// Returns the peers to which `channel` sends datagrams. The other connected ones get TCP, and
-    /// so a round trip of delay for each lost packet.
-    pub fn get_datagram_peers(&self, channel: Channel) -> ValidatorSet {
-        self.0.endpoint.get_datagram_peers(channel)
+    /// Returns the number of channels without a connection, including those of pending keys.
+    pub fn count_missing_connections(&self) -> usize {
+        let table = self.get_table();
+        table.links.values().flat_map(|link| &link.queues).filter(|it| !it.is_connected()).count()
+    }
+
+    /// Returns whether `peer` has a control connection on which no frame has arrived for 1 to 2 s.
+    pub fn is_control_idle(&self, peer: MemberId) -> bool {
+        self.get_table().find_member_link(peer).is_some_and(|link| {
+            link.get_queue(Channel::Control).is_connected()
+                && link.control_idle_count.load(Ordering::Relaxed) > 1
+        })
+    }
+
+    /// Returns the indexes in `committee` of the members that have a connection on `channel`.
+    pub fn get_connected_peers(&self, channel: Channel, committee: &Committee) -> ValidatorSet {
+        self.select_peers(committee, |link| link.get_queue(channel).is_connected())
+    }
+
+    /// Returns the indexes in `committee` of the members to which `channel` sends datagrams. The
+    /// other connected ones get TCP, and so a round trip of delay for each lost packet.
+    pub fn get_datagram_peers(&self, channel: Channel, committee: &Committee) -> ValidatorSet {
+        self.select_peers(committee, |link| self.0.endpoint.is_using_datagrams(link, channel))
     }
 
     /// Returns the totals of the sessions of `channel`.
@@ -324,8 +295,10 @@ impl Transport {
     /// Returns how long the uplink takes for the queued lane frames, without those that a peer's
     /// window holds back.
     pub fn get_uplink_backlog(&self) -> Duration {
-        let queues = self.iter_peers().map(|peer| self.get_queue(peer, Channel::Lane));
-        self.0.uplink.compute_duration(queues.map(SendQueue::get_backlog_bytes).sum())
+        let table = self.get_table();
+        let backlogs =
+            table.links.values().map(|it| it.get_queue(Channel::Lane).get_backlog_bytes());
+        self.0.uplink.compute_duration(backlogs.sum())
     }
 
     /// Returns how late the transport thread ran its last timer, which is about as long as a
@@ -343,93 +316,41 @@ impl Transport {
     /// Dials the peers in `overrides` at those addresses, and the others at their configured ones.
     /// A dialed connection whose address changes is closed.
     #[cfg(feature = "fault-injection")]
-    pub fn set_address_overrides(
+    pub fn set_address_overrides(&self, overrides: std::collections::BTreeMap<MemberId, String>) {
+        self.update_directory(|directory| directory.address_overrides = overrides);
+    }
+
+    fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
+        let mut directory = self.0.directory.lock();
+        update(&mut directory);
+        let Membership { committee, key, .. } = &directory.membership;
+        self.0.set_exchange.set_key(key.clone());
+        self.0.set_exchange.record_set(committee.clone());
+        // A handler that learns of a link's new role must find that link in the table, so the roles
+        // change under the table's lock.
+        self.0.table.send_modify(|table| *table = Arc::new(directory.build_table(Some(table))));
+    }
+
+    fn get_table(&self) -> Arc<LinkTable> {
+        self.0.table.borrow().clone()
+    }
+
+    fn select_peers(
         &self,
-        overrides: &std::collections::BTreeMap<ValidatorIndex, String>,
-    ) {
-        for peer in self.iter_peers() {
-            let configured_address = &self.0.config.validators[peer.as_usize()].1;
-            let address = overrides.get(&peer).unwrap_or(configured_address);
-            self.0.addresses[peer.as_usize()].send_if_modified(|current| {
-                std::mem::replace(current, address.clone()) != *address
-            });
-        }
-    }
-
-    fn iter_peers(&self) -> impl Iterator<Item = ValidatorIndex> + use<> {
-        let own_index = self.0.config.own_index;
-        (0..).map(ValidatorIndex).take(self.0.queues.len()).filter(move |&peer| peer != own_index)
-    }
-
-    fn find_queue(&self, peer: ValidatorIndex, channel: Channel) -> Option<&SendQueue> {
-        self.0.queues.get(peer.as_usize()).map(|queues| &queues[channel as usize])
-    }
-
-    fn get_queue(&self, peer: ValidatorIndex, channel: Channel) -> &SendQueue {
-        self.find_queue(peer, channel).expect("peer is a validator index")
+        committee: &Committee,
+        predicate: impl Fn(&Arc<PeerLink>) -> bool,
+    ) -> ValidatorSet {
+        let table = self.get_table();
+        let members = committee.iter_validators().zip(committee.get_validators());
+        let selected =
+            members.filter(|(_, it)| table.find_member_link(it.id).is_some_and(&predicate));
+        selected.map(|(index, _)| index).collect()
     }
 }
 
 impl std::fmt::Debug for Transport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Transport(own_index: {})", self.0.config.own_index)
-    }
-}
-
-impl Outbox<'_> {
-    /// Queues `frame` for `peer`.
-    pub fn send(&mut self, peer: ValidatorIndex, channel: Channel, frame: Bytes) {
-        self.send_with_priority(peer, channel, frame, Priority::NORMAL);
-    }
-
-    /// Queues `frame` for `peer`. `priority` ranks it among the frames of `channel` to all peers.
-    pub fn send_with_priority(
-        &mut self,
-        peer: ValidatorIndex,
-        channel: Channel,
-        frame: Bytes,
-        priority: Priority,
-    ) {
-        if let Err(error) = check_frame_size(channel, &frame) {
-            tracing::error!(%peer, ?channel, %error, "dropped an outgoing frame");
-        } else if self
-            .transport
-            .find_queue(peer, channel)
-            .is_some_and(|queue| queue.push(frame, priority))
-            && self.pending_peers[channel as usize].insert(peer)
-        {
-            self.pending_links.push((peer, channel));
-        }
-    }
-
-    /// Like [`Outbox::send_with_priority`], but the link to `peer` holds at most one clone of `frame`.
-    pub fn send_deduplicated(
-        &mut self,
-        peer: ValidatorIndex,
-        channel: Channel,
-        frame: Bytes,
-        priority: Priority,
-    ) {
-        let queue = self.transport.find_queue(peer, channel);
-        if !queue.is_some_and(|queue| queue.deduplicate_frame(&frame, priority)) {
-            self.send_with_priority(peer, channel, frame, priority);
-        }
-    }
-
-    /// Queues `frame` for every peer.
-    pub fn broadcast(&mut self, channel: Channel, frame: Bytes) {
-        for peer in self.transport.iter_peers() {
-            self.send(peer, channel, frame.clone());
-        }
-    }
-}
-
-impl Drop for Outbox<'_> {
-    fn drop(&mut self) {
-        self.pending_links.sort_by_key(|&(_, channel)| channel as usize);
-        for &(peer, channel) in &self.pending_links {
-            self.transport.get_queue(peer, channel).wake_writer();
-        }
+        write!(formatter, "Transport(set_number: {})", self.get_table().committee.get_number())
     }
 }
 

@@ -64,6 +64,8 @@ struct State {
     /// The bytes that have accumulated while the peer's window was full, or `usize::MAX` meanwhile.
     window_blocked_bytes: usize,
     is_connected: bool,
+    /// The peer would discard new frames.
+    is_standby: bool,
     opened_at: Option<Instant>,
     /// Set from the first dropped frame until the queue is empty: one overload is one gap.
     is_overflowed: bool,
@@ -139,7 +141,7 @@ impl SendQueue {
             false => state.is_overflowed || state.ordinary.get_memory_bytes() >= self.limit_bytes,
         };
         state.is_overflowed |= is_full;
-        let is_accepted = state.is_connected && !is_full;
+        let is_accepted = state.is_connected && !state.is_standby && !is_full;
         if is_accepted {
             state.get_frames(is_urgent).append_frame(frame, slack);
         }
@@ -239,6 +241,10 @@ impl OpenQueue<'_> {
         while !self.is_urgent() {
             self.0.writer_notify.notified().await;
         }
+    }
+
+    pub(super) fn set_standby(&self, is_standby: bool) {
+        self.0.state.lock().is_standby = is_standby;
     }
 
     pub(super) fn set_window_full(&self, is_full: bool) {

@@ -9,7 +9,6 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -17,7 +16,8 @@ use tokio_rustls::TlsStream;
 use tracing::Span;
 
 use super::cipher::{Opener, Sealer, export_keys};
-use super::connection::{Link, isolate_wakeups};
+use super::connection::{Link, MIN_ACCEPT_INTERVAL, isolate_wakeups};
+use super::directory::{LinkRole, PeerLink};
 use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
 use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::{OpenQueue, WriterStep};
@@ -33,7 +33,7 @@ const IPV6_EXTRA_BYTES: usize = 20;
 
 /// What the task of a link shares with the endpoint.
 pub(super) struct SharedSession {
-    pub peer: ValidatorIndex,
+    pub peer: Arc<PeerLink>,
     pub channel: Channel,
     /// Datagrams go only to the host at the other end of the TCP connection.
     peer_ip: IpAddr,
@@ -80,7 +80,7 @@ impl<H: FrameHandler> Link<H> {
         writer: WriteHalf<PeerStream>,
         queue: &OpenQueue<'_>,
     ) -> io::Result<Infallible> {
-        let Self { peer, channel, .. } = *self;
+        let (peer, channel) = (self.peer.clone(), self.channel);
         let SessionSetup { sealer, opener, peer_address, is_dialer, mtu, round_trip } = setup;
         let (id, peer_ip) = (opener.get_id(), peer_address.ip().to_canonical());
         let options = SessionOptions {
@@ -98,7 +98,7 @@ impl<H: FrameHandler> Link<H> {
             destination: is_dialer.then_some(peer_address),
             error: None,
             waker: None,
-            span: tracing::debug_span!("link", %peer, ?channel),
+            span: tracing::debug_span!("link", peer = %peer.get_member(), ?channel),
         };
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
@@ -113,12 +113,46 @@ impl<H: FrameHandler> Link<H> {
             biased;
             result = isolate_wakeups(read_records(reader, &shared)) => result,
             result = isolate_wakeups(measurements) => result,
+            result = isolate_wakeups(self.announce_standby(&shared)) => result,
+            result = self.follow_peer_standby(&shared, queue) => result,
             result = apply_parity(&shared) => result,
             result = self.deliver_frames(&shared) => result,
             result = self.report_announcements(&shared) => result,
             result = self.send_frames(&shared, queue) => result,
             result = self.send_pending_datagrams(&shared) => result,
             result = self.write_records(writer, &shared) => result,
+        }
+    }
+
+    async fn announce_standby(&self, shared: &SharedSession) -> io::Result<Infallible> {
+        let mut roles = self.peer.role.subscribe();
+        let mut announced_count =
+            Some(roles.borrow()).filter(|it| it.is_voter).map(|it| it.vote_change_count);
+        loop {
+            let LinkRole { is_voter, vote_change_count, .. } = *roles.borrow_and_update();
+            if announced_count.replace(vote_change_count) != Some(vote_change_count) {
+                shared.state.lock().session.announce_standby(!is_voter);
+            }
+            roles.changed().await.expect("`self.peer` holds the sender");
+        }
+    }
+
+    /// Control frames are sent in any case, because the answer to a peer's first frames must not be
+    /// dropped if their datagrams overtake the end of its standby.
+    async fn follow_peer_standby(
+        &self,
+        shared: &SharedSession,
+        queue: &OpenQueue<'_>,
+    ) -> io::Result<Infallible> {
+        loop {
+            let is_standby = shared.wait_for(|state| state.session.take_peer_standby()).await?;
+            queue.set_standby(is_standby && self.channel == Channel::Lane);
+            self.report_event(if is_standby {
+                H::handle_disconnected
+            } else {
+                H::handle_connected
+            });
+            tokio::time::sleep(MIN_ACCEPT_INTERVAL).await;
         }
     }
 
@@ -134,9 +168,7 @@ impl<H: FrameHandler> Link<H> {
                 true => create_decoder().decode_chunk(bytes, &mut frames),
                 false => decoder.decode_chunk(bytes, &mut frames),
             };
-            if !frames.is_empty() {
-                self.handler.handle_frames(self.peer, self.channel, frames).await;
-            }
+            self.handle_frames(frames).await;
             result?;
             if read_bytes >= READ_BUDGET_BYTES {
                 read_bytes = 0;
@@ -148,7 +180,7 @@ impl<H: FrameHandler> Link<H> {
     async fn report_announcements(&self, shared: &SharedSession) -> io::Result<Infallible> {
         loop {
             shared.wait_for(|state| state.session.take_announcement().then_some(())).await?;
-            self.handler.handle_delayed_frames(self.peer, self.channel);
+            self.report_event(H::handle_delayed_frames);
         }
     }
 
@@ -163,7 +195,7 @@ impl<H: FrameHandler> Link<H> {
         };
         loop {
             if queue.wait_for_step().await == WriterStep::ReportRecovery {
-                self.handler.handle_connected(self.peer, self.channel);
+                self.report_event(H::handle_connected);
                 continue;
             }
             let capacity = get_capacity(&mut shared.state.lock());
@@ -255,7 +287,7 @@ impl<H: FrameHandler> Link<H> {
         let destination = shared.state.lock().destination.filter(|_| !datagrams.is_empty());
         let Some(destination) = destination else { return };
         shared.state.lock().sealer.seal_datagrams(datagrams);
-        self.transport.send_datagrams(self.peer, destination, datagrams).await;
+        self.transport.send_datagrams(&self.peer, destination, datagrams).await;
     }
 }
 

@@ -33,7 +33,7 @@ const EXPORTER_LABEL: &[u8] = b"EXPORTER-kiravale-set-exchange";
 /// The newest validator set that this validator knows. Clones share it.
 #[derive(Clone)]
 pub struct SetExchange {
-    key: Arc<SecretKey>,
+    key: Arc<Mutex<SecretKey>>,
     next_key: Arc<Mutex<Option<SecretKey>>>,
     newest_set: watch::Sender<Arc<Committee>>,
     /// By peer address.
@@ -42,6 +42,18 @@ pub struct SetExchange {
 
 /// A connection and its round trip.
 type DialedConnection = (TlsStream<TcpStream>, Duration);
+
+/// Records `committee` when it is dropped, so that a validator enters only the last set of a transfer.
+struct ProvenSet<'a> {
+    exchange: &'a SetExchange,
+    committee: Arc<Committee>,
+}
+
+impl Drop for ProvenSet<'_> {
+    fn drop(&mut self) {
+        self.exchange.record_set(self.committee.clone());
+    }
+}
 
 /// The first frame in each direction, the dialer's first.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -67,7 +79,7 @@ impl SetExchange {
     /// `key` is the validator's current key.
     pub fn new(committee: Arc<Committee>, key: SecretKey) -> Self {
         Self {
-            key: key.into(),
+            key: Arc::new(Mutex::new(key)),
             next_key: Arc::default(),
             newest_set: watch::Sender::new(committee),
             dialers: Arc::default(),
@@ -79,7 +91,22 @@ impl SetExchange {
         *self.next_key.lock() = next_key;
     }
 
-    /// Returns the newest set that an exchange has proven, or else the initial one.
+    pub(super) fn set_key(&self, key: SecretKey) {
+        *self.key.lock() = key;
+    }
+
+    /// Does nothing unless `committee` is later than the newest known set.
+    pub(super) fn record_set(&self, committee: Arc<Committee>) {
+        self.newest_set.send_if_modified(|newest| {
+            let is_later = committee.get_number() > newest.get_number();
+            if is_later {
+                *newest = committee;
+            }
+            is_later
+        });
+    }
+
+    /// Returns the newest set that an exchange has proven, or that this validator has been in.
     pub fn get_committee(&self) -> Arc<Committee> {
         self.newest_set.borrow().clone()
     }
@@ -103,25 +130,40 @@ impl SetExchange {
         mut stream: TlsStream<S>,
         round_trip: Duration,
     ) -> io::Result<()> {
-        let mut committee = self.get_committee();
-        let transfer = self.transfer_changes(&mut stream, &mut committee);
-        let result = timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), transfer).await;
-        self.newest_set.send_if_modified(|newest| {
-            let is_later = committee.get_number() > newest.get_number();
-            if is_later {
-                *newest = committee;
-            }
-            is_later
-        });
-        result?
+        let exchange = self.greet_peer(&mut stream);
+        timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), exchange).await?
     }
 
-    /// Sends the changes that the peer lacks, or applies those that it sends to `committee`.
-    async fn transfer_changes<S: AsyncRead + AsyncWrite + Unpin>(
+    /// Sends the changes that the peer lacks, or applies those that it sends. The peer has been told
+    /// the number of `committee`. Cancellation keeps the changes that have verified.
+    pub(super) async fn transfer_changes(
+        &self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        committee: Arc<Committee>,
+        peer_set_number: u64,
+        is_peer_authorized: impl FnOnce() -> bool,
+    ) -> io::Result<()> {
+        if peer_set_number < committee.get_number() && !is_peer_authorized() {
+            let message = format!("peer has no key of validator set {}", committee.get_number());
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+        for change in committee.get_changes_after(peer_set_number) {
+            write_value(stream, &change).await?;
+        }
+        let mut proven = ProvenSet { exchange: self, committee };
+        while proven.committee.get_number() < peer_set_number {
+            let change = read_value(stream, MAX_CHANGE_BYTES).await?;
+            proven.committee = proven.committee.apply_change(&change).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    /// Exchanges the greetings, and then the changes.
+    async fn greet_peer<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: &mut TlsStream<S>,
-        committee: &mut Arc<Committee>,
     ) -> io::Result<()> {
+        let committee = &self.get_committee();
         let (binding, ledger_id) = (ChannelBinding::new(stream)?, *committee.get_ledger_id());
         if binding.is_dialer {
             write_value(stream, &self.sign_greeting(committee, &binding)).await?;
@@ -134,25 +176,13 @@ impl SetExchange {
         if !binding.is_dialer {
             write_value(stream, &self.sign_greeting(committee, &binding)).await?;
         }
-        while committee.get_number() < peer.set_number {
-            let change = read_value(stream, MAX_CHANGE_BYTES).await?;
-            *committee = committee.apply_change(&change).map_err(io::Error::other)?;
-        }
         let peer_binding = ChannelBinding { is_dialer: !binding.is_dialer, ..binding };
         let is_authorized = |(key, signature): &(PublicKey, Signature)| {
             committee.find_validator(key).is_some()
                 && key.verify(&peer_binding.get_signing_message(&ledger_id), signature)
         };
-        if peer.set_number < committee.get_number() {
-            if !peer.proofs.iter().flatten().any(is_authorized) {
-                let message =
-                    format!("peer has no key of validator set {}", committee.get_number());
-                return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-            }
-            for change in committee.get_changes_after(peer.set_number) {
-                write_value(stream, &change).await?;
-            }
-        }
+        let has_key = || peer.proofs.iter().flatten().any(is_authorized);
+        self.transfer_changes(stream, committee.clone(), peer.set_number, has_key).await?;
         stream.shutdown().await
     }
 
@@ -161,7 +191,7 @@ impl SetExchange {
         let message = binding.get_signing_message(&ledger_id);
         let sign_binding = |key: &SecretKey| (key.get_public_key(), key.sign(&message));
         let proofs =
-            [Some(sign_binding(&self.key)), self.next_key.lock().as_ref().map(sign_binding)];
+            [Some(sign_binding(&self.key.lock())), self.next_key.lock().as_ref().map(sign_binding)];
         Greeting { ledger_id, set_number: committee.get_number(), proofs }
     }
 }
@@ -218,26 +248,25 @@ async fn read_value<T: BorshDeserialize>(
 
 #[cfg(test)]
 mod tests {
+    use kiravale_types::Height;
     use kiravale_types::fixtures::TestConsortium;
-    use kiravale_types::{Height, ValidatorIndex};
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::transport::handshake::{PeerServices, accept_peer};
-    use crate::{Transport, TransportConfig};
+    use crate::transport::handshake::{HandshakeLimiters, accept_peer};
+    use crate::{Membership, Transport};
 
     /// Returns once both sides have ended the exchange, with the dialer's result.
-    async fn connect_pair(dialer: &SetExchange, acceptor: &SetExchange) -> io::Result<()> {
-        let (committee, key) = (acceptor.get_committee(), SecretKey::clone(&acceptor.key));
-        let set_exchange = tls::Identity::new(&key).build_set_exchange_server_config();
-        let services = PeerServices::new(None, set_exchange);
-        let transport =
-            Transport::new(TransportConfig::from_committee(&committee, ValidatorIndex(0), key));
-        transport.attach_set_exchange(acceptor.clone());
+    async fn connect_pair(dialer: &Transport, acceptor: &Transport) -> io::Result<()> {
+        let (dialer, limiters) = (dialer.get_set_exchange(), HandshakeLimiters::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let accept = async { accept_peer(&transport, &services, listener.accept().await?.0).await };
+        let accept = async { accept_peer(acceptor, &limiters, listener.accept().await?.0).await };
         tokio::join!(dialer.dial_peer(&address), accept).0
+    }
+
+    fn create_transport(committee: Arc<Committee>, key: SecretKey) -> Transport {
+        Transport::new(Membership { committee, key, is_voter: false }, std::num::NonZeroU32::MAX)
     }
 
     #[tokio::test]
@@ -252,15 +281,15 @@ mod tests {
             (removed_key, Some(&SecretKey::generate()), 0),
         ] {
             for is_dialer_behind in [false, true] {
-                let ahead = SetExchange::new(third.committee.clone(), SecretKey::generate());
-                let behind = SetExchange::new(first.committee.clone(), key.clone());
-                behind.set_next_key(next_key.cloned());
+                let ahead = create_transport(third.committee.clone(), SecretKey::generate());
+                let behind = create_transport(first.committee.clone(), key.clone());
+                behind.get_set_exchange().set_next_key(next_key.cloned());
                 let result = match is_dialer_behind {
                     true => connect_pair(&behind, &ahead).await,
                     false => connect_pair(&ahead, &behind).await,
                 };
                 assert_eq!(result.is_ok(), expected_number == 2, "result is {result:?}");
-                assert_eq!(behind.get_committee().get_number(), expected_number);
+                assert_eq!(behind.get_set_exchange().get_committee().get_number(), expected_number);
             }
         }
     }

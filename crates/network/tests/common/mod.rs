@@ -4,14 +4,17 @@
 
 use std::io;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_network::session::{MAX_CHUNK_BYTES, Record};
 use kiravale_network::tls::{self, Identity};
-use kiravale_network::{Channel, FrameHandler, Transport, TransportConfig, socket};
+use kiravale_network::{
+    Channel, FrameHandler, Membership, PROTOCOL_VERSION, Peer, Transport, socket,
+};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Digest, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, Digest, MemberId, SecretKey};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -19,9 +22,10 @@ use tokio::task::JoinHandle;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
-pub const FIRST: ValidatorIndex = ValidatorIndex(0);
-pub const SECOND: ValidatorIndex = ValidatorIndex(1);
-pub const THIRD: ValidatorIndex = ValidatorIndex(2);
+pub const FIRST: MemberId = MemberId(0);
+pub const SECOND: MemberId = MemberId(1);
+pub const THIRD: MemberId = MemberId(2);
+pub const VERSIONS: [u16; 2] = [PROTOCOL_VERSION; 2];
 pub const HELLO_BYTES: usize = 45;
 
 /// Validators with bound ports, none of them started.
@@ -35,13 +39,13 @@ pub struct Node {
     pub transport: Transport,
     /// By peer. Each has capacity 1, so a test that does not receive applies backpressure.
     frames: Vec<mpsc::Receiver<(Channel, Vec<Bytes>)>>,
-    pub connections: mpsc::UnboundedReceiver<(ValidatorIndex, Channel)>,
+    pub connections: mpsc::UnboundedReceiver<(MemberId, Channel)>,
     task: JoinHandle<()>,
 }
 
 struct Recorder {
     frames: Vec<mpsc::Sender<(Channel, Vec<Bytes>)>>,
-    connections: mpsc::UnboundedSender<(ValidatorIndex, Channel)>,
+    connections: mpsc::UnboundedSender<(MemberId, Channel)>,
 }
 
 impl Cluster {
@@ -53,43 +57,46 @@ impl Cluster {
             member.validator.peer_address = listener.local_addr().unwrap().to_string();
             listener
         });
-        Self { listeners: listeners.collect(), consortium, uplink_mbit_s: NonZeroU32::MAX }
+        let listeners = listeners.collect();
+        consortium.committee = Arc::new(Committee::new(&consortium.genesis));
+        Self { listeners, consortium, uplink_mbit_s: NonZeroU32::MAX }
     }
 
-    pub fn build_config(&self, index: ValidatorIndex) -> TransportConfig {
-        TransportConfig::from_committee(
-            &kiravale_types::Committee::new(&self.consortium.genesis),
-            index,
-            self.get_key(index).clone(),
-        )
+    pub fn get_ledger_id(&self) -> Digest {
+        *self.consortium.committee.get_ledger_id()
     }
 
-    pub fn get_key(&self, index: ValidatorIndex) -> &SecretKey {
+    pub fn get_key(&self, index: MemberId) -> &SecretKey {
         &self.consortium.validator_keys[index.as_usize()]
     }
 
-    pub fn get_address(&self, index: ValidatorIndex) -> &str {
+    pub fn get_address(&self, index: MemberId) -> &str {
         &self.consortium.genesis.members[index.as_usize()].validator.peer_address
     }
 
-    pub fn get_listener(&self, index: ValidatorIndex) -> TcpListener {
+    pub fn get_listener(&self, index: MemberId) -> TcpListener {
         TcpListener::from_std(self.listeners[index.as_usize()].try_clone().unwrap()).unwrap()
     }
 
-    pub fn start_node(&self, index: ValidatorIndex) -> Node {
+    pub fn start_node(&self, index: MemberId) -> Node {
+        self.start_node_with_key(index, self.get_key(index).clone())
+    }
+
+    pub fn start_node_with_key(&self, index: MemberId, key: SecretKey) -> Node {
         let (frame_senders, frames) = self.listeners.iter().map(|_| mpsc::channel(1)).unzip();
         let (connection_sender, connections) = mpsc::unbounded_channel();
         let recorder = Recorder { frames: frame_senders, connections: connection_sender };
-        let config =
-            TransportConfig { uplink_mbit_s: self.uplink_mbit_s, ..self.build_config(index) };
-        let transport = Transport::new(config);
-        let task = tokio::spawn(transport.clone().run(self.get_listener(index), recorder));
+        let membership =
+            Membership { committee: self.consortium.committee.clone(), key, is_voter: true };
+        let transport = Transport::new(membership, self.uplink_mbit_s);
+        transport.set_listener(Some(self.get_listener(index)));
+        let task = tokio::spawn(transport.clone().run(recorder));
         Node { transport, frames, connections, task }
     }
 
     /// Starts every validator, and waits for all links.
     pub async fn start_nodes<const COUNT: usize>(&self) -> [Node; COUNT] {
-        let mut nodes = std::array::from_fn(|index| self.start_node(ValidatorIndex(index as u16)));
+        let mut nodes = std::array::from_fn(|index| self.start_node(MemberId(index as u16)));
         for node in &mut nodes {
             node.wait_for_connections((COUNT - 1) * Channel::ALL.len()).await;
         }
@@ -113,7 +120,7 @@ impl Cluster {
 
     /// Opens the control channel from `FIRST` to `SECOND`.
     pub async fn open_control_channel(&self) -> TlsStream<TcpStream> {
-        let hello = encode_hello([3, 3], self.consortium.genesis.compute_ledger_id(), 0);
+        let hello = encode_hello(VERSIONS, self.consortium.genesis.compute_ledger_id(), 0);
         self.dial_second(self.get_key(FIRST), &hello).await.unwrap()
     }
 }
@@ -126,13 +133,13 @@ impl Node {
     }
 
     /// Returns the frames of the next read from `peer`, which must be on `channel`.
-    pub async fn receive_frames(&mut self, peer: ValidatorIndex, channel: Channel) -> Vec<Bytes> {
+    pub async fn receive_frames(&mut self, peer: MemberId, channel: Channel) -> Vec<Bytes> {
         let read = self.receive_read(peer).await;
         assert_eq!(read.0, channel);
         read.1
     }
 
-    pub async fn receive_read(&mut self, peer: ValidatorIndex) -> (Channel, Vec<Bytes>) {
+    pub async fn receive_read(&mut self, peer: MemberId) -> (Channel, Vec<Bytes>) {
         run_with_timeout(self.frames[peer.as_usize()].recv()).await.unwrap()
     }
 
@@ -148,13 +155,21 @@ impl Drop for Node {
 }
 
 impl FrameHandler for Recorder {
-    async fn handle_frames(&self, peer: ValidatorIndex, channel: Channel, frames: Vec<Bytes>) {
-        let _ = self.frames[peer.as_usize()].send((channel, frames)).await;
+    async fn handle_frames(&self, peer: Peer, channel: Channel, frames: Vec<Bytes>) {
+        let _ = self.frames[peer.member.unwrap().as_usize()].send((channel, frames)).await;
     }
 
-    fn handle_connected(&self, peer: ValidatorIndex, channel: Channel) {
-        let _ = self.connections.send((peer, channel));
+    fn handle_connected(&self, peer: Peer, channel: Channel) {
+        let _ = self.connections.send((peer.member.unwrap(), channel));
     }
+}
+
+pub fn count_connected_peers(transport: &Transport, channel: Channel) -> usize {
+    transport.get_connected_peers(channel, &transport.get_set_exchange().get_committee()).len()
+}
+
+pub fn count_datagram_peers(transport: &Transport, channel: Channel) -> usize {
+    transport.get_datagram_peers(channel, &transport.get_set_exchange().get_committee()).len()
 }
 
 pub fn encode_hello(versions: [u16; 2], ledger_id: Digest, channel_code: u8) -> Vec<u8> {

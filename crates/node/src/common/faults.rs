@@ -7,7 +7,7 @@ use anyhow::Result;
 use kiravale_consensus::{Adversary, Behavior, Config};
 use kiravale_ledger::DiskFaults;
 use kiravale_network::emulation::NetworkConditions;
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,8 @@ pub struct FaultSettings {
     /// The conditions of the links to its peers, and its bandwidth.
     pub network: NetworkConditions,
     /// The `host:port` that it dials for a peer instead of the one in the genesis file, which
-    /// directs it to a duplicated instance of that peer. It dials only peers with a higher index.
-    pub peer_addresses: BTreeMap<ValidatorIndex, String>,
+    /// directs it to a duplicated instance of that peer. It dials only peers with a higher id.
+    pub peer_addresses: BTreeMap<MemberId, String>,
     /// The faults of the vote log's and the ledger's disk.
     pub disk: DiskFaults,
     /// Replaces the ledger's default from the next opening, so that few records cause merges.

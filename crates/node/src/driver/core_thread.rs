@@ -13,6 +13,7 @@ use kiravale_consensus::{
 };
 use kiravale_network::{Channel, Priority, Transport};
 use kiravale_types::encoding::encode;
+use kiravale_types::{Committee, ValidatorIndex};
 use tokio::sync::watch;
 
 use super::stage_trace::StageTrace;
@@ -46,6 +47,8 @@ pub struct CoreThread {
 
 /// The destinations of the core's actions.
 pub struct Dispatcher {
+    /// The set whose indexes the actions use.
+    pub committee: Arc<Committee>,
     pub transport: Transport,
     pub log_queue: Arc<LogQueue>,
     pub ledger_queue: Arc<LedgerQueue>,
@@ -174,13 +177,16 @@ impl Dispatcher {
 
     fn dispatch_actions(&self, actions: Vec<Action>) {
         let mut outbox = self.transport.create_outbox();
+        let get_member = |peer: ValidatorIndex| self.committee.get_validators()[peer.as_usize()].id;
         let mut send_frame = |recipient, channel, frame: Bytes, priority| match recipient {
             Recipient::All => outbox.broadcast(channel, frame),
             // F6: a peer repeats its fetch while the answer waits for a slow link.
             Recipient::One(peer) if channel == Channel::Lane => {
-                outbox.send_deduplicated(peer, channel, frame, priority)
+                outbox.send_deduplicated(get_member(peer), channel, frame, priority)
             }
-            Recipient::One(peer) => outbox.send_with_priority(peer, channel, frame, priority),
+            Recipient::One(peer) => {
+                outbox.send_with_priority(get_member(peer), channel, frame, priority)
+            }
         };
         let (mut log_commands, mut ledger_commands) = (Vec::new(), Vec::new());
         let (mut unverified_batches, mut is_verification_urgent) = (Vec::new(), false);

@@ -60,7 +60,7 @@ impl SetWatcher {
             let transport = self.api.get_context().transport.as_ref();
             self.core.get_status().peers.get(peer.as_usize()).is_none_or(|peer| !peer.is_alive)
                 // A connected peer is in this set, and further handshakes would add to a congestion.
-                && !transport.is_some_and(|it| it.get_connected_peers(Channel::Control).contains(peer))
+                && !transport.is_some_and(|it| it.get_connected_peers(Channel::Control, &self.discovery.committee).contains(peer))
         };
         let discovery = async {
             self.discovery.wait_for_change(is_silent).await;

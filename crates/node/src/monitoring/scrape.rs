@@ -166,8 +166,8 @@ impl Scrape {
                 let count = transport.get_counters(channel).get_count(event);
                 events.with_label_values(&[channel_name, event.into()]).inc_by(count);
             }
-            let datagram_peers = transport.get_datagram_peers(channel);
-            for peer in transport.get_connected_peers(channel).iter() {
+            let datagram_peers = transport.get_datagram_peers(channel, committee);
+            for peer in transport.get_connected_peers(channel, committee).iter() {
                 let member = committee.get_validators()[peer.as_usize()].name.as_str();
                 let is_udp = datagram_peers.contains(peer);
                 paths.push(([member, channel_name, "udp"], f64::from(is_udp)));

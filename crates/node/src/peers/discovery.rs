@@ -52,9 +52,10 @@ impl SetDiscovery {
         committee: Arc<Committee>,
         key: &SecretKey,
         client: Client,
+        exchange: SetExchange,
     ) -> Self {
         Self {
-            exchange: SetExchange::new(committee.clone(), key.clone()),
+            exchange,
             committee,
             data_directory: directory.path.clone(),
             config: directory.config.clone(),
@@ -145,12 +146,20 @@ impl SetDiscovery {
 #[cfg(test)]
 mod tests {
     use kiravale_client::Consortium;
-    use kiravale_network::{Transport, TransportConfig};
+    use kiravale_network::{Channel, FrameHandler, Membership, Peer, Transport};
     use kiravale_types::fixtures::TestConsortium;
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
     use crate::sync::catch_up::tests::TEST_TIMEOUT;
+
+    struct NullHandler;
+
+    impl FrameHandler for NullHandler {
+        async fn handle_frames(&self, _: Peer, _: Channel, _: Vec<bytes::Bytes>) {}
+
+        fn handle_connected(&self, _: Peer, _: Channel) {}
+    }
 
     #[tokio::test]
     async fn a_silent_peer_in_the_same_set_is_not_dialed_every_second() {
@@ -160,10 +169,14 @@ mod tests {
         let TestConsortium { mut genesis, validator_keys: keys, .. } = TestConsortium::new(4, 0);
         genesis.members[1].validator.peer_address = proxy.local_addr().unwrap().to_string();
         let committee = Arc::new(Committee::new(&genesis));
-        let transport =
-            Transport::new(TransportConfig::from_committee(&committee, peer, keys[1].clone()));
-        transport.attach_set_exchange(SetExchange::new(committee.clone(), keys[1].clone()));
-        tokio::spawn(transport.run_without_links(listener));
+        let membership = Membership {
+            committee: committee.clone(),
+            key: SecretKey::generate(),
+            is_voter: false,
+        };
+        let transport = Transport::new(membership, std::num::NonZeroU32::MAX);
+        transport.set_listener(Some(listener));
+        tokio::spawn(transport.run(NullHandler));
 
         let (directory, config) = (tempfile::tempdir().unwrap(), NodeConfig::default());
         let consortium = Consortium::from_committee(genesis, committee.clone());

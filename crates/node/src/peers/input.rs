@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, Message, decode_lane_frame};
-use kiravale_network::{Channel, FrameHandler};
+use kiravale_network::{Channel, FrameHandler, Peer};
 use kiravale_types::encoding::decode;
-use kiravale_types::{DecodeError, ValidatorIndex};
+use kiravale_types::{Committee, DecodeError, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::common::core_handle::{CoreHandle, InputPermit};
@@ -25,6 +25,7 @@ const MALFORMED_FRAME_PAUSE: Duration = Duration::from_millis(1);
 
 /// The receiver of every frame.
 pub struct PeerInput {
+    committee: Arc<Committee>,
     core: CoreHandle,
     bulk_router: BulkRouter,
     message_limit: InputLimit,
@@ -46,10 +47,11 @@ struct InputLimit {
 }
 
 impl PeerInput {
-    pub fn new(core: CoreHandle, bulk_router: BulkRouter, validator_count: usize) -> Self {
+    pub fn new(core: CoreHandle, bulk_router: BulkRouter, committee: Arc<Committee>) -> Self {
+        let validator_count = committee.get_size();
         let message_limit = InputLimit::new(validator_count, MESSAGE_QUOTA);
         let batch_limit = InputLimit::new(validator_count, BATCH_QUOTA);
-        Self { core, bulk_router, message_limit, batch_limit }
+        Self { committee, core, bulk_router, message_limit, batch_limit }
     }
 
     async fn handle_frame(
@@ -75,7 +77,8 @@ impl PeerInput {
 }
 
 impl FrameHandler for PeerInput {
-    async fn handle_frames(&self, peer: ValidatorIndex, channel: Channel, frames: Vec<Bytes>) {
+    async fn handle_frames(&self, peer: Peer, channel: Channel, frames: Vec<Bytes>) {
+        let Some(peer) = self.committee.find_validator(&peer.key) else { return };
         for frame in frames {
             if let Err(error) = self.handle_frame(peer, channel, frame).await {
                 // A higher level would let a faulty peer fill the log.
@@ -85,7 +88,8 @@ impl FrameHandler for PeerInput {
         }
     }
 
-    fn handle_connected(&self, peer: ValidatorIndex, channel: Channel) {
+    fn handle_connected(&self, peer: Peer, channel: Channel) {
+        let Some(peer) = self.committee.find_validator(&peer.key) else { return };
         if channel == Channel::Bulk {
             self.bulk_router.fail_requests(peer);
         } else {
@@ -93,7 +97,8 @@ impl FrameHandler for PeerInput {
         }
     }
 
-    fn handle_disconnected(&self, peer: ValidatorIndex, channel: Channel) {
+    fn handle_disconnected(&self, peer: Peer, channel: Channel) {
+        let Some(peer) = self.committee.find_validator(&peer.key) else { return };
         if channel == Channel::Control {
             self.core.push_event(Event::PeerDisconnected(peer));
         } else if channel == Channel::Bulk {
@@ -101,7 +106,8 @@ impl FrameHandler for PeerInput {
         }
     }
 
-    fn handle_delayed_frames(&self, peer: ValidatorIndex, channel: Channel) {
+    fn handle_delayed_frames(&self, peer: Peer, channel: Channel) {
+        let Some(peer) = self.committee.find_validator(&peer.key) else { return };
         if channel == Channel::Control {
             self.core.push_event(Event::MessagesDelayed(peer));
         }

@@ -15,7 +15,7 @@ pub(crate) fn apply_fault_changes(
 ) -> impl Future<Output = ()> {
     let apply_settings = move |settings: &FaultSettings| {
         transport.get_emulator().set_conditions(&settings.network);
-        transport.set_address_overrides(&settings.peer_addresses);
+        transport.set_address_overrides(settings.peer_addresses.clone());
         api.set_false_replies(settings.sends_false_replies);
         api.set_false_history(settings.false_history.clone());
     };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use kiravale_ledger::DiskFaults;
 use kiravale_network::emulation::LinkConditions;
 use kiravale_node::{FaultSettings, NodeConfig};
-use kiravale_types::ValidatorIndex;
+use kiravale_types::MemberId;
 
 use crate::LARGE_PAYLOAD_BYTES;
 use crate::fixture::{Cluster, VALIDATOR_COUNT};
@@ -62,7 +62,7 @@ fn catches_up_despite_a_corrupting_source_and_a_slow_source() {
     // The delay makes the only good source the last choice.
     let mut distant = FaultSettings::default();
     let link = LinkConditions { delay_ms: 50.0, ..LinkConditions::default() };
-    distant.network.links.insert(ValidatorIndex(3), link);
+    distant.network.links.insert(MemberId(3), link);
     for (index, settings) in [corrupting, slow, distant].into_iter().enumerate() {
         cluster.get_node(index).set_faults(settings);
     }
@@ -82,7 +82,7 @@ fn blocking_only_the_udp_of_the_sequencer_causes_no_switch() {
     for index in 0..VALIDATOR_COUNT {
         let peers = (0..VALIDATOR_COUNT).filter(|&peer| sequencer == index || sequencer == peer);
         let mut settings = FaultSettings::default();
-        settings.network.links = peers.map(|peer| (ValidatorIndex(peer as u16), link)).collect();
+        settings.network.links = peers.map(|peer| (MemberId(peer as u16), link)).collect();
         cluster.get_node(index).set_faults(settings);
     }
     let blocked_at = Instant::now();

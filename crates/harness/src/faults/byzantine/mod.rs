@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kiravale_cluster::Process;
 use kiravale_consensus::Behavior;
 use kiravale_node::{DataDirectory, FaultSettings, NodeConfig};
-use kiravale_types::ValidatorIndex;
 use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{MemberId, ValidatorIndex};
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
 
@@ -107,7 +107,9 @@ impl Injector<'_> {
         );
         let second_start = honest_count - second_count;
         let directory = self.setup.environment.get_cluster().get_directory();
-        let get_address = |&target| (target, directory.get_spare_addresses(target)[0].to_string());
+        let get_address = |&target: &ValidatorIndex| {
+            (MemberId(target.0), directory.get_spare_addresses(target)[0].to_string())
+        };
         let addresses: BTreeMap<_, _> = active.targets.iter().map(get_address).collect();
 
         let mut duplicates = Vec::new();
@@ -120,8 +122,8 @@ impl Injector<'_> {
         }
         let unreached_by_originals = honest[first_count..].to_vec();
         let second_group = honest[second_start..].to_vec();
-        let edit = move |validator, settings: &mut FaultSettings| {
-            if addresses.contains_key(&validator) {
+        let edit = move |validator: ValidatorIndex, settings: &mut FaultSettings| {
+            if addresses.contains_key(&MemberId(validator.0)) {
                 block_links(settings, &unreached_by_originals);
             } else if second_group.contains(&validator) {
                 settings.peer_addresses.extend(addresses.clone());
@@ -168,6 +170,6 @@ impl Injector<'_> {
 
 fn block_links(settings: &mut FaultSettings, peers: &[ValidatorIndex]) {
     for &peer in peers {
-        settings.network.links.entry(peer).or_default().is_blocked = true;
+        settings.network.links.entry(MemberId(peer.0)).or_default().is_blocked = true;
     }
 }

@@ -6,10 +6,9 @@ mod emulated;
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kiravale_types::{ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
@@ -17,6 +16,7 @@ use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cipher::SessionId;
+use super::directory::PeerLink;
 use super::session_link::SharedSession;
 use super::{Channel, Transport};
 use crate::session::{Datagrams, TICK_INTERVAL};
@@ -36,7 +36,8 @@ const BIND_WARNING_FAILURE_COUNT: u64 = 5;
 /// Routes datagrams and ticks to the open sessions.
 #[derive(Default)]
 pub(super) struct Endpoint {
-    socket: OnceLock<(UdpSocket, UdpSocketState)>,
+    /// The task that receives from it owns it.
+    socket: Mutex<Weak<(UdpSocket, UdpSocketState)>>,
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
     /// The buffer of the last transmission, for the next.
     send_buffer: Mutex<Datagrams>,
@@ -54,10 +55,10 @@ impl Endpoint {
         Registration(self, id)
     }
 
-    pub fn get_datagram_peers(&self, channel: Channel) -> ValidatorSet {
+    pub fn is_using_datagrams(&self, peer: &Arc<PeerLink>, channel: Channel) -> bool {
         let sessions = self.sessions.lock();
-        let matching = sessions.values().filter(|it| it.channel == channel);
-        matching.filter(|it| it.is_using_datagrams()).map(|session| session.peer).collect()
+        let mut matching = sessions.values().filter(|it| Arc::ptr_eq(&it.peer, peer));
+        matching.any(|session| session.channel == channel && session.is_using_datagrams())
     }
 
     pub fn get_tick_lateness(&self) -> Duration {
@@ -68,9 +69,9 @@ impl Endpoint {
         let sessions = self.sessions.lock();
         // The sessions of a peer share their path, and the control session notices a blockage first.
         let blocked_sessions = sessions.values().filter(|session| session.take_blockage());
-        let blocked_peers: ValidatorSet = blocked_sessions.map(|session| session.peer).collect();
+        let blocked_peers: Vec<_> = blocked_sessions.map(|session| &session.peer).collect();
         for session in sessions.values() {
-            if blocked_peers.contains(session.peer) {
+            if blocked_peers.iter().any(|peer| Arc::ptr_eq(peer, &session.peer)) {
                 session.handle_blockage();
             }
             session.handle_tick();
@@ -90,7 +91,8 @@ impl Endpoint {
 
     /// Sends `datagrams`, and waits while the socket's buffer is full. A failure counts as loss.
     async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) {
-        let Some((socket, state)) = self.socket.get() else { return };
+        let bound_socket = self.socket.lock().upgrade();
+        let Some((socket, state)) = bound_socket.as_deref() else { return };
         let (mut lengths, mut bytes) = (&datagrams.lengths[..], &datagrams.bytes[..]);
         while let Some(&segment_bytes) = lengths.first() {
             // The datagrams of one write have one length, except for a shorter last one.
@@ -130,16 +132,15 @@ impl Transport {
     /// Sends the encrypted `datagrams` to `peer`.
     pub(super) async fn send_datagrams(
         &self,
-        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))]
-        peer: ValidatorIndex,
+        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] peer: &PeerLink,
         destination: SocketAddr,
         datagrams: &Datagrams,
     ) {
         #[cfg(feature = "fault-injection")]
-        if let link = self.get_emulator().get_peer_link(peer)
+        if let link = self.get_emulator().get_peer_link(peer.get_member())
             && !link.is_perfect()
         {
-            return self.0.endpoint.delay_queues.delay_transmission(link, destination, datagrams);
+            return self.0.endpoint.delay_queues.delay_transmission(&link, destination, datagrams);
         }
         self.0.endpoint.transmit_datagrams(destination, datagrams).await;
     }
@@ -156,8 +157,9 @@ impl Transport {
 
     /// Binds `address` and receives datagrams. Until the bind succeeds, every session uses TCP.
     pub(super) async fn run_endpoint(self, address: SocketAddr) {
-        let (endpoint, socket) = (&self.0.endpoint, wait_for_socket(address).await);
-        let (socket, state) = endpoint.socket.get_or_init(|| socket);
+        let (endpoint, socket) = (&self.0.endpoint, Arc::new(wait_for_socket(address).await));
+        *endpoint.socket.lock() = Arc::downgrade(&socket);
+        let (socket, state) = &*socket;
         let mut storage = vec![0; READ_BUFFER_COUNT * READ_BUFFER_BYTES];
         let mut buffers: Vec<_> =
             storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
@@ -192,7 +194,7 @@ impl Transport {
     }
 }
 
-/// Retries, because a transport that this process has just dropped may still hold the port.
+/// Retries, because the task of an earlier listener may still hold the port.
 async fn wait_for_socket(address: SocketAddr) -> (UdpSocket, UdpSocketState) {
     let mut failure_count = 0u64;
     loop {

@@ -90,7 +90,9 @@ impl Requester {
     pub fn list_connected_peers(&self) -> Vec<ValidatorIndex> {
         match self.follower_client {
             Some(_) => self.committee.iter_validators().collect(),
-            None => self.transport.get_connected_peers(Channel::Bulk).iter().collect(),
+            None => {
+                self.transport.get_connected_peers(Channel::Bulk, &self.committee).iter().collect()
+            }
         }
     }
 
@@ -287,7 +289,8 @@ impl PendingRequest<'_> {
             let (sender, response) = oneshot::channel();
             requester.receivers.lock().insert((source, request_id), sender);
             let frame = encode(&BulkMessage::Request(request));
-            requester.transport.send_bulk(source, frame.into()).await.ok()?;
+            let member = requester.committee.get_member_id(source)?;
+            requester.transport.send_bulk(member, frame.into()).await.ok()?;
             response.await.ok()
         };
         tokio::time::timeout(MAX_TIMEOUT, exchange).await.ok()?

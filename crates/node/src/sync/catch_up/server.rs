@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::{Digest, Height, Position, SecretKey, ValidatorIndex};
+use kiravale_types::{Digest, Height, MemberId, Position, SecretKey, ValidatorIndex};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
@@ -27,7 +27,7 @@ pub(super) struct Server {
     pub responder: Arc<Responder>,
     transport: Transport,
     /// By validator index, each request with its time of arrival.
-    request_queues: Vec<mpsc::Sender<(Request, Instant)>>,
+    request_queues: Vec<(MemberId, mpsc::Sender<(Request, Instant)>)>,
 }
 
 /// Answers requests from the stored ledger.
@@ -54,10 +54,10 @@ impl Server {
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
         });
-        let request_queues = context.committee.iter_validators().map(|peer| {
+        let request_queues = context.committee.get_validators().iter().map(|peer| {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
-            tokio::spawn(responder.clone().serve_peer(peer, receiver));
-            sender
+            tokio::spawn(responder.clone().serve_peer(peer.id, receiver));
+            (peer.id, sender)
         });
         Self {
             transport: context.transport.clone(),
@@ -67,9 +67,10 @@ impl Server {
     }
 
     pub fn queue_request(&self, peer: ValidatorIndex, request: Request) {
-        if self.request_queues[peer.as_usize()].try_send((request, Instant::now())).is_err() {
+        let (member, queue) = &self.request_queues[peer.as_usize()];
+        if queue.try_send((request, Instant::now())).is_err() {
             let frame = Response::Unavailable.encode_frame(request.request_id);
-            self.transport.send(peer, Channel::Bulk, frame);
+            self.transport.send(*member, Channel::Bulk, frame);
         }
     }
 }
@@ -77,7 +78,7 @@ impl Server {
 impl Responder {
     async fn serve_peer(
         self: Arc<Self>,
-        peer: ValidatorIndex,
+        peer: MemberId,
         mut requests: mpsc::Receiver<(Request, Instant)>,
     ) {
         let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kiravale_consensus::Event;
 use kiravale_ledger::{Ledger, LedgerOptions, RangeHeader, VerifiedRange};
-use kiravale_network::{FrameHandler, PROTOCOL_VERSION, TransportConfig};
+use kiravale_network::{FrameHandler, Membership, PROTOCOL_VERSION, Peer};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::merkle::Frontier;
@@ -56,7 +56,8 @@ struct Transfer {
 }
 
 impl FrameHandler for CountingHandler {
-    async fn handle_frames(&self, peer: ValidatorIndex, _: Channel, frames: Vec<Bytes>) {
+    async fn handle_frames(&self, peer: Peer, _: Channel, frames: Vec<Bytes>) {
+        let peer = ValidatorIndex(peer.member.unwrap().0);
         for mut frame in frames {
             self.received_bytes[peer.as_usize()].fetch_add(frame.len() as u64, Ordering::Relaxed);
             if peer == SOURCES[0]
@@ -69,7 +70,7 @@ impl FrameHandler for CountingHandler {
         }
     }
 
-    fn handle_connected(&self, _: ValidatorIndex, _: Channel) {}
+    fn handle_connected(&self, _: Peer, _: Channel) {}
 }
 
 fn commit_block(
@@ -106,6 +107,11 @@ fn commit_block(
     ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
 }
 
+fn create_transport(committee: Arc<Committee>, key: &SecretKey) -> Transport {
+    let membership = Membership { committee, key: key.clone(), is_voter: true };
+    Transport::new(membership, std::num::NonZeroU32::MAX)
+}
+
 /// Returns once validator 3 is connected to the sources.
 async fn connect_nodes(
     fixture: &TestConsortium,
@@ -113,24 +119,21 @@ async fn connect_nodes(
     filter: ResponseFilter,
     #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] is_lying: bool,
 ) -> TestNetwork {
-    let (mut listeners, mut validators) = (Vec::new(), Vec::new());
-    for key in &fixture.validator_keys {
+    let (mut listeners, mut genesis) = (Vec::new(), fixture.genesis.clone());
+    for member in &mut genesis.members {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        validators.push((key.get_public_key(), listener.local_addr().unwrap().to_string()));
+        member.validator.peer_address = listener.local_addr().unwrap().to_string();
         listeners.push(listener);
     }
     let received_bytes = Arc::<[AtomicU64; 4]>::default();
     let ledger_queue = Arc::new(LedgerQueue::default());
     let (mut nodes, core) = (Vec::new(), CoreHandle::new(Default::default()));
     for (own_index, listener) in fixture.committee.iter_validators().zip(listeners) {
-        let transport = Transport::new(TransportConfig {
-            ledger_id: *fixture.committee.get_ledger_id(),
-            set_number: 0,
-            own_index,
-            key: fixture.validator_keys[own_index.as_usize()].clone(),
-            validators: validators.clone(),
-            uplink_mbit_s: std::num::NonZeroU32::MAX,
-        });
+        let transport = create_transport(
+            Arc::new(Committee::new(&genesis)),
+            &fixture.validator_keys[own_index.as_usize()],
+        );
+        transport.set_listener(Some(listener));
         let goal = watch::Sender::new(CatchUpGoal::default());
         let router = spawn_catch_up(
             &tokio::runtime::Handle::current(),
@@ -157,11 +160,11 @@ async fn connect_nodes(
         );
         nodes.push((transport.clone(), goal, router.requester.clone()));
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
-        tokio::spawn(transport.run(listener, handler));
+        tokio::spawn(transport.run(handler));
     }
     let (transport, ..) = &nodes[3];
     let is_connected = |transport: &Transport| {
-        transport.get_connected_peers(Channel::Bulk).iter().count() == SOURCES.len()
+        transport.get_connected_peers(Channel::Bulk, &fixture.committee).len() == SOURCES.len()
     };
     let connect = async {
         while !is_connected(transport) {
@@ -416,11 +419,7 @@ async fn assert_empty_blocks_are_served_after(record_read: fn(&Responder, Public
 fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle) -> Arc<Responder> {
     let (committee, key) = (fixture.committee.clone(), &fixture.validator_keys[0]);
     let context = CatchUpContext {
-        transport: Transport::new(TransportConfig::from_committee(
-            &committee,
-            SOURCES[0],
-            key.clone(),
-        )),
+        transport: create_transport(fixture.committee.clone(), &fixture.validator_keys[0]),
         committee,
         key: key.clone(),
         core: core.clone(),

@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use kiravale_client::Consortium;
 use kiravale_consensus::{Config, Parameters, RecoveredState};
 use kiravale_ledger::Disk;
-use kiravale_network::{Transport, TransportConfig};
+use kiravale_network::{Membership, Transport};
 use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -39,6 +39,7 @@ use crate::membership::{Follower, SetWatcher, build_follower_status, submit_matc
 use crate::monitoring::{Attachment, Monitor};
 use crate::peers::discovery::SetDiscovery;
 use crate::peers::input::PeerInput;
+use crate::peers::pending::track_pending_validators;
 use crate::storage::data_directory::find_own_index;
 use crate::storage::identity_files::IdentityFiles;
 use crate::storage::key_replacement::{load_key_succession, retry_key_move};
@@ -130,10 +131,10 @@ impl Instance {
             None => build_follower_status(&state, &committee),
         });
         let verification_pool = VerificationPool::new(committee.clone(), core.clone());
-        let transport = Transport::new(TransportConfig {
-            uplink_mbit_s: directory.config.get_uplink_mbit_s(),
-            ..TransportConfig::from_committee(&committee, own_index, key.clone())
-        });
+        let transport = Transport::new(
+            Membership { committee: committee.clone(), key: key.clone(), is_voter: !is_follower },
+            directory.config.get_uplink_mbit_s(),
+        );
         let reader = ledger.get_reader();
         let trade_index = open_trade_index(directory, &keys.storage)?;
         let (_, membership) = watch::channel(Arc::new(OwnMembership {
@@ -193,6 +194,11 @@ impl Instance {
             *committee.get_ledger_id(),
             key.get_public_key(),
         ));
+        tokio::spawn(track_pending_validators(
+            transport.clone(),
+            reader.clone(),
+            directory.path.clone(),
+        ));
         let probes = &environment.monitor.probes;
         probes.watch_runtime("api");
         probes.watch_consumer("core", core.inbox.clone());
@@ -201,6 +207,7 @@ impl Instance {
         probes.watch_consumer("ledger-append", append_jobs);
         if let Some((log, core_thread)) = voter {
             let dispatcher = Dispatcher {
+                committee: committee.clone(),
                 transport: transport.clone(),
                 log_queue: log_queue.clone(),
                 ledger_queue: ledger_queue.clone(),
@@ -265,8 +272,8 @@ impl Instance {
         tokio::spawn(submit_matches(submitter.clone(), directory.config.clone(), integrity));
         let reporter = environment.monitor.damage_reporter.clone();
         tokio::spawn(reporter.report_findings(submitter));
-        let discovery = SetDiscovery::new(directory, committee.clone(), key, client);
-        transport.attach_set_exchange(discovery.exchange.clone());
+        let exchange = transport.get_set_exchange().clone();
+        let discovery = SetDiscovery::new(directory, committee.clone(), key, client, exchange);
         let watcher = SetWatcher {
             discovery,
             api: api.clone(),
@@ -305,13 +312,8 @@ impl Instance {
             if let Some(listener) = api_listener {
                 tokio::spawn(api.serve(accept_streams(listener), wrap_stream));
             }
-            let Some(listener) = peer_listener else { return };
-            if is_follower {
-                catch_up_runtime.spawn(transport.run_without_links(listener));
-            } else {
-                let peer_input = PeerInput::new(core, bulk_router, committee.get_size());
-                catch_up_runtime.spawn(transport.run(listener, peer_input));
-            }
+            transport.set_listener(peer_listener);
+            catch_up_runtime.spawn(transport.run(PeerInput::new(core, bulk_router, committee)));
         });
         Ok(instance)
     }

@@ -11,6 +11,7 @@ use kiravale_ledger::{
     Disk, FileSystem, Ledger, LedgerOptions, MissingSetChange, StorageKey, TradeIndex, VoteLog,
     store_committee, try_load_committee,
 };
+use kiravale_network::SetExchange;
 use kiravale_types::{Committee, Cut};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
@@ -71,7 +72,8 @@ pub(super) fn open_ledger(
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let key = directory.load_keys(&committee)?.secret;
         let client = create_client(consortium, &key)?;
-        let discovery = SetDiscovery::new(directory, committee, &key, client);
+        let exchange = SetExchange::new(committee.clone(), key.clone());
+        let discovery = SetDiscovery::new(directory, committee, &key, client, exchange);
         let _ = runtime.block_on(timeout(DISCOVERY_TIMEOUT, discovery.wait_for_change(|_| true)));
         committee = discovery.get_newest_set();
         if committee.get_number() == discovery.committee.get_number() {
