@@ -23,8 +23,8 @@ pub use damage_log::DamageLog;
 pub use error_causes::find_os_error;
 pub use file_names::DirectoryKind;
 pub use file_system::{
-    AppendFile, Disk, DiskFile, FileSystem, is_irregular_file, measure_pending_file_operation,
-    open_regular_file, read_from_device,
+    AppendFile, Disk, DiskFile, FileSystem, PinnedDirectory, is_irregular_file,
+    measure_pending_file_operation, open_regular_file, read_from_device,
 };
 #[cfg(feature = "fault-injection")]
 pub use file_system::{
@@ -34,4 +34,6 @@ pub use file_system::{
 pub use storage_key::{MAC_BYTES, StorageKey};
 pub use store::*;
 pub use trade_index::TradeIndex;
-pub use vote_log::{LogCheck, LogChecker, LogPruner, Recovery, UnauthenticatedLog, VoteLog};
+pub use vote_log::{
+    LogCheck, LogChecker, LogPruner, Recovery, UnauthenticatedLog, VoteLog, VoteTracker,
+};

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::RwLock;
 
 use super::device::{
     BLOCK_BYTES, change_blocks, check_file_readable, has_content, read_available, read_from_device,
@@ -27,7 +28,7 @@ use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_opera
 pub struct Disk {
     #[cfg(feature = "fault-injection")]
     faults: Arc<parking_lot::Mutex<DiskFaults>>,
-    pinned_directories: Arc<[PinnedDirectory]>,
+    pinned_directories: Arc<RwLock<Vec<Arc<PinnedDirectory>>>>,
 }
 
 /// An open file of a [`Disk`].
@@ -44,18 +45,24 @@ pub struct DiskFile {
 }
 
 impl Disk {
-    /// Returns a clone that is bound to the directories which `paths` name now. Once a path names
-    /// another directory, the clone fails to open for writing, rename, remove or sync any file.
-    pub fn pin_directories(&self, paths: &[&Path]) -> io::Result<Self> {
-        let mut disk = self.clone();
-        disk.pinned_directories =
-            paths.iter().map(|path| PinnedDirectory::open(path)).collect::<io::Result<_>>()?;
-        Ok(disk)
+    /// Binds this disk and its clones to `directories`. While a path names another directory, they
+    /// fail to create, open for writing, rename, remove or sync any file.
+    pub fn bind_directories(&self, directories: Vec<Arc<PinnedDirectory>>) {
+        *self.pinned_directories.write() = directories;
     }
 
-    /// Fails if a directory of [`Disk::pin_directories`] has been replaced.
-    pub(crate) fn check_directories(&self) -> io::Result<()> {
-        self.pinned_directories.iter().try_for_each(PinnedDirectory::check_identity)
+    /// Returns a disk that is bound only to the directories which `paths` name now. It fails if a
+    /// directory of this disk has been replaced.
+    pub fn pin_directories(&self, paths: &[&Path]) -> io::Result<Self> {
+        let pins = paths.iter().map(|path| PinnedDirectory::open(path).map(Arc::new));
+        let mut disk = self.clone();
+        disk.pinned_directories = Arc::new(RwLock::new(pins.collect::<io::Result<_>>()?));
+        self.check_directories().map(|()| disk)
+    }
+
+    /// Fails if a directory to which this disk is bound has been replaced.
+    pub fn check_directories(&self) -> io::Result<()> {
+        self.pinned_directories.read().iter().try_for_each(|pin| pin.check_identity())
     }
 
     /// Replaces the faults of this disk, its clones and their open files.
@@ -227,6 +234,7 @@ impl FileSystem for Disk {
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
         let _timer = OperationTimer::new();
+        self.check_directories()?;
         fs::create_dir_all(directory)?;
         self.sync_directory(get_parent(directory))
     }

@@ -29,6 +29,7 @@ pub(crate) use holes::measure_content_length;
 #[cfg(feature = "fault-injection")]
 pub use memory::{MemoryFile, MemoryFileSystem};
 pub use open::{is_irregular_file, open_regular_file};
+pub use pinned_directory::PinnedDirectory;
 use timing::OperationTimer;
 pub use timing::measure_pending_file_operation;
 

@@ -30,6 +30,7 @@ const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 /// The trade index in one directory. Every method may block on the disk.
 pub struct TradeIndex {
     directory: PathBuf,
+    disk: Disk,
     /// The source of the keys of the runs' MACs.
     key: StorageKey,
     max_recent_count: usize,
@@ -87,7 +88,19 @@ impl TradeIndex {
             }
         }
         let (directory, state) = (directory.to_owned(), RwLock::new(state));
-        Ok(Self { directory, key, max_recent_count, state, write_lock: Mutex::default() })
+        Ok(Self {
+            directory,
+            disk: Disk::default(),
+            key,
+            max_recent_count,
+            state,
+            write_lock: Mutex::default(),
+        })
+    }
+
+    /// Makes the index change no file while a directory to which `disk` is bound is replaced.
+    pub fn bind_to_disk(self, disk: Disk) -> Self {
+        Self { disk, ..self }
     }
 
     /// Returns the number of entries that the index covers. It does not block on the disk.
@@ -114,7 +127,13 @@ impl TradeIndex {
         let positions = state.get_recent_start()..state.get_entry_count();
         let records = Vec::from_iter(state.recent_records.iter().copied());
         drop(state);
-        let run = Run::create(&self.directory, positions, &self.key, records.into_iter().map(Ok))?;
+        let run = Run::create(
+            &self.disk,
+            &self.directory,
+            positions,
+            &self.key,
+            records.into_iter().map(Ok),
+        )?;
         let mut state = self.state.write();
         state.runs.push(Arc::new(run));
         (state.recent_records, state.recent_bytes) = (BTreeSet::new(), 0);
@@ -171,6 +190,7 @@ impl TradeIndex {
                 Err(error) if !is_damage(&error) => return Err(error),
                 // A merge retires its inputs before it deletes their files.
                 Err(error) if is_current() => {
+                    self.disk.check_directories()?;
                     tracing::error!(%error, "the trade index is damaged; rebuilding it");
                     return self.clear_entries().map(|()| false);
                 }
@@ -184,7 +204,7 @@ impl TradeIndex {
     pub fn clear_entries(&self) -> io::Result<()> {
         let _guard = self.write_lock.lock();
         let runs = std::mem::take(&mut *self.state.write()).runs;
-        runs.iter().try_for_each(|run| remove_run(run))
+        runs.iter().try_for_each(|run| self.disk.remove_file(&run.path))
     }
 
     /// Merges the last runs if they have similar sizes, and returns whether it did.
@@ -201,12 +221,13 @@ impl TradeIndex {
         // An error sorts first, and ends the merge.
         let records =
             sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        let run = Run::create(&self.directory, first.start..last.end, &self.key, records)?;
+        let run =
+            Run::create(&self.disk, &self.directory, first.start..last.end, &self.key, records)?;
         let mut state = self.state.write();
         let kept_count = state.runs.len() - MERGE_RUN_COUNT;
         state.runs.splice(kept_count.., [Arc::new(run)]);
         drop(state);
-        inputs.iter().try_for_each(|run| remove_run(run))?;
+        inputs.iter().try_for_each(|run| self.disk.remove_file(&run.path))?;
         Ok(true)
     }
 }
@@ -219,10 +240,6 @@ impl State {
     fn get_entry_count(&self) -> u64 {
         self.get_recent_start().saturating_add(self.recent_records.len() as u64)
     }
-}
-
-fn remove_run(run: &Run) -> io::Result<()> {
-    Disk::default().remove_file(&run.path)
 }
 
 fn get_key(request: &Request) -> &[u8] {

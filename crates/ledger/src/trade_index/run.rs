@@ -69,15 +69,17 @@ impl Run {
 
     /// Durably writes `records`, which are sorted and name each of `positions` once.
     pub fn create(
+        disk: &Disk,
         directory: &Path,
         positions: Range<u64>,
         storage_key: &StorageKey,
         records: impl Iterator<Item = io::Result<Record>>,
     ) -> io::Result<Self> {
+        disk.check_directories()?;
         // Another program may have removed the directory.
         fs::create_dir_all(directory)?;
         let path = directory.join(format!("{}-{}.{EXTENSION}", positions.start, positions.end));
-        Disk::default().replace_file_with(&path, |file| {
+        disk.replace_file_with(&path, |file| {
             let (mut records, mut buffer, mut offset) = (records.peekable(), Vec::new(), 0);
             let (key, mut index) = (derive_run_key(&positions, storage_key), 0);
             while records.peek().is_some() {

@@ -14,6 +14,7 @@ const TAG_BYTES: usize = 16;
 /// A payload is the nonce and the tag, and then what that covers: the previous tag, the record's
 /// offset, the [`RecordKind`] and the content.
 const AUTHENTICATED_OFFSET: usize = NONCE_LEN + TAG_BYTES;
+pub const TAG_OFFSET: usize = NONCE_LEN;
 const KIND_OFFSET: usize = AUTHENTICATED_OFFSET + TAG_BYTES + size_of::<u64>();
 pub const CONTENT_OFFSET: usize = KIND_OFFSET + 1;
 

@@ -9,6 +9,7 @@ mod format;
 mod parity;
 mod reader;
 mod sector_reader;
+mod vote_tracker;
 mod writer;
 
 use std::io::{self, ErrorKind};
@@ -21,6 +22,8 @@ use format::{FILE_HEADER_BYTES, FileHeader, ParsedFile, SYNC_MARK_BYTES, SyncMar
 use parity::LastGroup;
 use reader::FileRecords;
 use sector_reader::SectorReader;
+use vote_tracker::VoteFilter;
+pub use vote_tracker::VoteTracker;
 use writer::{FileWriter, compute_initial_length};
 
 use crate::file_system::ignore_not_found;
@@ -46,6 +49,9 @@ pub struct VoteLog<F: FileSystem = Disk> {
     sync_mark_file: Option<F::File>,
     is_poisoned: bool,
     was_damaged: bool,
+    tracker: VoteTracker,
+    /// `None` once it has accepted an appended record.
+    first_vote_filter: Option<VoteFilter>,
 }
 
 /// What [`VoteLog::open`] found.
@@ -150,6 +156,7 @@ impl<F: FileSystem> VoteLog<F> {
     /// Appends one record, the concatenation of `parts`. It may stay in memory until
     /// [`VoteLog::flush`] or [`VoteLog::sync`].
     pub fn append(&mut self, parts: impl AsRef<[Bytes]>) -> io::Result<()> {
+        self.first_vote_filter.take_if(|is_vote| is_vote(parts.as_ref()));
         self.run_or_poison(|log| match &mut log.writer {
             Some(writer) => writer.append_record(parts.as_ref()),
             None => Err(io::Error::other("cannot append to a lost vote log before its rotation")),
@@ -170,7 +177,9 @@ impl<F: FileSystem> VoteLog<F> {
                 Some(file) => file,
                 absent => absent.insert(log.directory.open_sync_mark()?),
             };
-            file.overwrite_start(&writer.get_sync_mark().encode())
+            file.overwrite_start(&writer.get_sync_mark().encode())?;
+            log.update_tracker();
+            Ok(())
         })
     }
 
@@ -186,6 +195,7 @@ impl<F: FileSystem> VoteLog<F> {
             Some(previous) => previous.end_file(),
             None => log.directory.rename_damaged_files(log.sequence),
         })?;
+        self.update_tracker();
         Ok(self.create_pruner())
     }
 
@@ -230,6 +240,8 @@ impl<F: FileSystem> VoteLog<F> {
             sync_mark_file: None,
             is_poisoned: false,
             was_damaged: false,
+            tracker: VoteTracker::default(),
+            first_vote_filter: None,
         })
     }
 
@@ -415,7 +427,8 @@ impl<F: FileSystem> LogDirectory<F> {
 
     /// Sets aside the files of a lost log, which precede `first_sequence`.
     fn rename_damaged_files(&self, first_sequence: u64) -> io::Result<()> {
-        for sequence in self.list_sequences()? {
+        // The newest goes first, so a crash leaves no files that look like an intact log.
+        for sequence in self.list_sequences()?.into_iter().rev() {
             if sequence < first_sequence {
                 let path = self.get_path(sequence);
                 self.file_system.rename_file(&path, &path.with_extension("damaged"))?;

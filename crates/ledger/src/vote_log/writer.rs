@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 
 use bytes::Bytes;
 
-use super::authentication::{CONTENT_OFFSET, FileKey, RecordKind, Tag};
+use super::authentication::{CONTENT_OFFSET, FileKey, RecordKind, TAG_OFFSET, Tag};
 use super::format::{
     END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SECTOR_BYTES,
     SyncMark,
@@ -22,6 +22,8 @@ pub struct FileWriter<A> {
     key: FileKey,
     header: FileHeader,
     pub last_tag: Tag,
+    /// The offset of `last_tag` in the file, once this writer has appended a record.
+    pub last_tag_offset: Option<u64>,
     buffer: Vec<u8>,
     written_length: u64,
     /// A multiple of [`SECTOR_BYTES`] after every sync, so that no append rewrites a synced vote.
@@ -38,6 +40,7 @@ impl<A: AppendFile> FileWriter<A> {
             key: FileKey::new(key, header),
             header: *header,
             last_tag,
+            last_tag_offset: None,
             buffer: if length == 0 { header.encode() } else { Vec::new() },
             written_length: length,
             synced_length: length,
@@ -158,6 +161,7 @@ impl<A: AppendFile> FileWriter<A> {
         self.buffer.resize(payload_start, 0);
         self.last_tag =
             self.key.append_payload(&mut self.buffer, offset, &self.last_tag, kind, parts);
+        self.last_tag_offset = Some(offset + (RECORD_HEADER_BYTES + TAG_OFFSET) as u64);
         let payload = &self.buffer[payload_start..];
         let header = self.encode_header(offset, payload.len() as u32, crc32fast::hash(payload));
         self.buffer[start..payload_start].copy_from_slice(&header);

@@ -1,0 +1,76 @@
+//! What a process knows of the votes that it has synced, after their log has been closed.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::authentication::Tag;
+use super::{LogDirectory, VoteLog};
+use crate::{Disk, FileSystem, read_from_device};
+
+/// Holds the last synced record of a log, from this process's first vote on. Clones share it.
+#[derive(Debug, Default, Clone)]
+pub struct VoteTracker(Arc<Mutex<Option<SyncedRecord>>>);
+
+/// The tag covers every earlier record, so it identifies the log up to this one.
+#[derive(Debug, Clone, Copy)]
+struct SyncedRecord {
+    sequence: u64,
+    tag_offset: u64,
+    tag: Tag,
+}
+
+pub(super) type VoteFilter = Box<dyn Fn(&[Bytes]) -> bool + Send + Sync>;
+
+impl VoteTracker {
+    /// Returns whether this process may have sent a vote that the log in `directory` lacks.
+    pub fn has_missing_vote(&self, directory: &Path) -> io::Result<bool> {
+        let Some(SyncedRecord { sequence, tag_offset, tag }) = *self.0.lock() else {
+            return Ok(false);
+        };
+        let directory = LogDirectory { file_system: Disk::default(), path: directory.to_owned() };
+        let offsets = tag_offset..tag_offset + tag.len() as u64;
+        Ok(*read_from_device(&directory.get_path(sequence), offsets)? != tag)
+    }
+
+    /// Turns the log in `directory` into a lost one (D4) if it lacks a vote of this process.
+    pub fn discard_outdated_log(&self, disk: Disk, directory: &Path) -> io::Result<()> {
+        if self.has_missing_vote(directory)? {
+            tracing::error!(?directory, "discarding a vote log that lacks this process's votes");
+            LogDirectory { file_system: disk, path: directory.to_owned() }
+                .rename_damaged_files(u64::MAX)?;
+            *self.0.lock() = None;
+        }
+        Ok(())
+    }
+
+    /// Returns whether this process has synced a vote.
+    pub fn has_vote(&self) -> bool {
+        self.0.lock().is_some()
+    }
+}
+
+impl<F: FileSystem> VoteLog<F> {
+    /// Keeps `tracker` current, once it has a vote or `is_vote` holds for an appended record.
+    pub fn track_votes(
+        &mut self,
+        tracker: VoteTracker,
+        is_vote: impl Fn(&[Bytes]) -> bool + Send + Sync + 'static,
+    ) {
+        self.first_vote_filter = if tracker.has_vote() { None } else { Some(Box::new(is_vote)) };
+        self.tracker = tracker;
+    }
+
+    /// Every appended record must be durable.
+    pub(super) fn update_tracker(&self) {
+        if let (None, Some(writer)) = (&self.first_vote_filter, &self.writer)
+            && let Some(tag_offset) = writer.last_tag_offset
+        {
+            let record = SyncedRecord { sequence: self.sequence, tag_offset, tag: writer.last_tag };
+            *self.tracker.0.lock() = Some(record);
+        }
+    }
+}
