@@ -77,6 +77,7 @@ paths:
           schema: { $ref: "#/components/schemas/U64" }
         - $ref: "#/components/parameters/RecentHead"
         - $ref: "#/components/parameters/CertificateVersion"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -109,45 +110,6 @@ paths:
                     items: { oneOf: [{ $ref: "#/components/schemas/U64" }, { type: "null" }] }
                   after: { type: array, items: { type: [string, "null"], format: uuid } }
         default: { $ref: "#/components/responses/Error" }
-  /v1/row-lookups:
-    post:
-      operationId: FindRows
-      summary: List the member's records with version 8 ids in some trades. The responses of f + 1 validators must be equal
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [trade_ids, end_position]
-              properties:
-                trade_ids: { type: array, maxItems: 4096, items: { type: string } }
-                start_position: { $ref: "#/components/schemas/U64", description: It applies only to the first trade }
-                end_position: { $ref: "#/components/schemas/U64", description: Only earlier positions count }
-      responses:
-        "200":
-          description: The first `trade_count` trades are complete, and the next one continues at `next_position`.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [rows, trade_count, next_position]
-                properties:
-                  trade_count: { type: integer }
-                  next_position: { $ref: "#/components/schemas/U64" }
-                  rows:
-                    type: array
-                    items:
-                      type: object
-                      required: [position, request_id, expires_at, after, exact_id, text_id]
-                      properties:
-                        position: { $ref: "#/components/schemas/U64" }
-                        request_id: { type: string, format: uuid }
-                        expires_at: { $ref: "#/components/schemas/U64" }
-                        after: { type: [string, "null"], format: uuid }
-                        exact_id: { type: string, format: uuid, description: The id that a file derives from this content }
-                        text_id: { type: string, format: uuid, description: The same with LF line ends }
-        default: { $ref: "#/components/responses/Error" }
   /v1/entries/{position}:
     get:
       operationId: GetEntry
@@ -156,6 +118,7 @@ paths:
         - { name: position, in: path, required: true, schema: { $ref: "#/components/schemas/U64" } }
         - $ref: "#/components/parameters/RecentHead"
         - $ref: "#/components/parameters/CertificateVersion"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
@@ -172,6 +135,7 @@ paths:
           description: The response holds at most 1 MiB of requests. With 0 it holds only the head.
           schema: { type: integer, minimum: 0, maximum: 4294967295 }
         - $ref: "#/components/parameters/RecentHead"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: The entries.
@@ -198,7 +162,7 @@ paths:
         - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
-          description: One JSON value per line, until the token expires or its key is revoked. An error is the last line.
+          description: One JSON value per line, until the token expires, its key is revoked or the server's read lease ends. An error is the last line.
           content:
             application/x-ndjson:
               schema:
@@ -222,6 +186,7 @@ paths:
           schema: { type: boolean }
         - { name: start_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
         - { name: end_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: At most 128 entries. An element with `version` 1 and `head` added is a commit certificate.
@@ -321,6 +286,7 @@ paths:
       summary: Get the member that holds or held a key, and the governance entries that prove it
       parameters:
         - { name: key, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: The fields of these names in a certificate of version 2.
@@ -374,6 +340,13 @@ components:
       scheme: bearer
       description: A signed token for this one validator. `kiravale token` prints one.
   parameters:
+    AllowStale:
+      name: allow_stale
+      in: query
+      description: |
+        Whether an absence or a timeline may omit a certified entry. By default the server first asks a quorum for the
+        latest head, and answers 503 if it does not reach that head within 3 s.
+      schema: { type: boolean, default: false }
     CertificateVersion:
       name: version
       in: query

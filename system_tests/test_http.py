@@ -102,7 +102,8 @@ def test_a_relayed_request_of_a_revoked_key_keeps_its_certificate(new_devnet: De
 def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
     write_curl_config(devnet)
     devnet.run_script(
-        "kiravale submit --file - --import-id a <<< $'kind,trade_id,payload\\npayment_release,LC-9,x'"
+        "kiravale submit --file - --import-id a"
+        " <<< $'kind,trade_id,payload\\npayment_release,LC-9,x'"
     )
     request = sign_request(devnet, "--payload=paid")
     client, request_id = request["envelope"]["client"], request["envelope"]["request_id"]
@@ -117,7 +118,6 @@ def test_responses_match_the_openapi_document(devnet: Devnet) -> None:
         ("Submit", "/v1/requests", {}, "error"),
         ("GetOutcome", f"/v1/requests/{client}/{request_id}", None, "entry"),
         ("FindRequests", "/v1/lookups", lookup, "expires_at"),
-        ("FindRows", "/v1/row-lookups", {"trade_ids": ["LC-9"], "end_position": position}, "rows"),
         ("GetEntry", f"/v1/entries/{position}", None, "entry"),
         ("GetEntry", f"/v1/entries/{position}?version=2", None, "member"),
         ("GetMemberProof", f"/v1/member-proofs/{client}", None, "member"),

@@ -1,4 +1,4 @@
-//! Looks up many request ids or trades. All honest validators give the same response for a prefix of
+//! Looks up many request ids. All honest validators give the same response for a prefix of
 //! the ledger, so f + 1 equal responses replace a proof and a receipt for each id.
 
 use std::collections::HashMap;
@@ -6,7 +6,6 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use kiravale_proto::{MAX_LOOKUP_ID_COUNT, v1};
-use kiravale_types::row_content::ContentIds;
 use kiravale_types::{Position, Request, RequestId, Timestamp};
 
 use crate::hedged_calls::HedgedCalls;
@@ -20,27 +19,6 @@ use crate::{Client, Error, ValidatorClient};
 pub struct RequestOrigin {
     pub expires_at: Timestamp,
     pub after: Option<RequestId>,
-}
-
-/// A record of this client's member whose id a file may have derived.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-#[allow(missing_docs)]
-pub struct RecordedRow {
-    pub position: Position,
-    pub request_id: RequestId,
-    pub origin: RequestOrigin,
-    pub content: ContentIds,
-}
-
-/// A result of [`Client::find_rows`].
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct RowPage {
-    /// By trade, and then by position.
-    pub rows: Vec<RecordedRow>,
-    /// The number of trades that are listed completely.
-    pub trade_count: usize,
-    /// The position at which the next trade continues.
-    pub next_start: Position,
 }
 
 type Page = Vec<Option<RequestOrigin>>;
@@ -69,25 +47,6 @@ impl Client {
         end: Position,
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
         self.get_reader().find_first_requests(request_ids, end).await
-    }
-
-    /// Returns the first page of the rows that files of this client's member have recorded before
-    /// `end` in at most 4,096 `trade_ids`. `start` applies only to the first trade.
-    pub async fn find_rows(
-        &self,
-        trade_ids: &[String],
-        start: Position,
-        end: Position,
-    ) -> Result<RowPage, Error> {
-        let (trade_ids, reader) = (trade_ids.to_vec(), self.get_reader().clone());
-        let message =
-            v1::FindRowsRequest { trade_ids, start_position: start.0, end_position: end.0 };
-        run_in_task(async move {
-            let message = &message;
-            let read = |client: ValidatorClient| async move { client.query_rows(message).await };
-            reader.retry_read(|| reader.find_agreed_page(read)).await
-        })
-        .await
     }
 }
 
@@ -155,15 +114,6 @@ impl Reader {
 }
 
 impl ValidatorClient {
-    async fn query_rows(&self, message: &v1::FindRowsRequest) -> Result<RowPage, Error> {
-        let call = self.call(|mut stub| async move { stub.find_rows(message.clone()).await });
-        let v1::FindRowsResponse { rows, trade_count, next_position } = call.await?;
-        let cause = "a row has an id that is not 16 bytes long";
-        let rows = rows.iter().map(decode_row).collect::<Option<_>>();
-        let rows = rows.ok_or_else(|| Error::new_invalid_response(self.get_validator(), cause))?;
-        Ok(RowPage { rows, trade_count: trade_count as usize, next_start: Position(next_position) })
-    }
-
     async fn query_page(&self, message: &v1::FindRequestsRequest) -> Result<Page, Error> {
         let call = self.call(|mut stub| async move { stub.find_requests(message.clone()).await });
         let v1::FindRequestsResponse { expires_at_ms, after } = call.await?;
@@ -178,20 +128,4 @@ impl ValidatorClient {
         }
         Ok(page)
     }
-}
-
-fn decode_row(row: &v1::RecordedRow) -> Option<RecordedRow> {
-    let decode_id = |bytes: &[u8]| bytes.try_into().ok().map(RequestId);
-    Some(RecordedRow {
-        position: Position(row.position),
-        request_id: decode_id(&row.request_id)?,
-        origin: RequestOrigin {
-            expires_at: Timestamp(row.expires_at_ms),
-            after: decode_id(&row.after),
-        },
-        content: ContentIds {
-            exact_id: decode_id(&row.exact_id)?,
-            text_id: decode_id(&row.text_id)?,
-        },
-    })
 }

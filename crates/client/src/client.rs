@@ -31,8 +31,8 @@ use crate::{
 
 /// Submits and reads with one key. Clones share connections and, in ordered mode, one order.
 ///
-/// Reads return a certified prefix of the ledger, which may be behind its latest commit. To make
-/// one linearizable, call [`Client::get_latest_head`] before it.
+/// An absence and a timeline reflect every entry that was certified before the call, and so need a
+/// quorum, unless [`ClientConfig::allow_stale`] is set.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -275,18 +275,18 @@ impl Client {
         }
     }
 
-    /// Returns the certificate of the request with `key`, or that f + 1 validators lack it so far.
+    /// Returns the certificate of the request with `key`, or that the ledger lacks it so far.
     pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
         self.0.reader.get_outcome(key, None).await
     }
 
-    /// Returns the entry at `position` with its proof, or `None` if f + 1 validators lack it.
+    /// Returns the entry at `position` with its proof, or `None` if the ledger lacks it.
     pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
         self.0.reader.get_entry(position).await
     }
 
     /// Reads at most `max_count` entries from `start`. The result is empty only if `max_count` is
-    /// 0 or f + 1 validators lack the entry at `start`.
+    /// 0 or the ledger lacks the entry at `start`.
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
         self.0.reader.read_range(start, max_count).await
     }

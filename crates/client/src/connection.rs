@@ -13,7 +13,7 @@ use futures::TryFutureExt;
 use futures::future::BoxFuture;
 use hyper::body::{Frame, Incoming};
 use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderValue, USER_AGENT};
 use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kiravale_network::socket::{DialTimeouts, try_addresses};
@@ -43,6 +43,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// A token is renewed at half of its lifetime, which tolerates 15 minutes of clock error.
 const TOKEN_LIFETIME: Duration = Duration::from_secs(1800);
+/// See [`kiravale_proto::SDK_USER_AGENT_PREFIX`].
+const SDK_USER_AGENT: &str = concat!("kiravale-client/", env!("CARGO_PKG_VERSION"));
 
 /// A stream, and the key that signed its handshake.
 type ServerStream = (PublicKey, TlsStream<BufReader<Box<dyn Transport>>>);
@@ -327,6 +329,7 @@ impl tonic::codegen::Service<Request<Body>> for Channel {
 
     fn call(&mut self, mut request: Request<Body>) -> Self::Future {
         request.headers_mut().insert(AUTHORIZATION_HEADER, self.token.clone());
+        request.headers_mut().insert(USER_AGENT, HeaderValue::from_static(SDK_USER_AGENT));
         let activity = self.activity.clone();
         let response = self.sender.send_request(request);
         Box::pin(response.map_ok(|response| response.map(|body| ResponseBody { body, activity })))

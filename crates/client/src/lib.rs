@@ -55,7 +55,7 @@ mod token_refusals;
 mod validator_client;
 mod verifier;
 
-pub use bulk_lookup::{RecordedRow, RequestOrigin, RowPage};
+pub use bulk_lookup::RequestOrigin;
 pub use client::{Client, Record};
 pub use config::{ClientConfig, Connector, ReadObserver, Replica, Signer, TcpConnector, Transport};
 pub use consortium::Consortium;

@@ -36,14 +36,14 @@ impl Client {
     async fn query_member(self, key: PublicKey) -> Result<Option<String>, Error> {
         let reader = self.get_reader();
         let read = |client: ValidatorClient| async move {
-            let member = client.find_member(key).await?;
+            let member = client.fetch_member(key, true).await?;
             if member.is_some() || reader.get_min_height() == Height(0) {
                 return Ok(member);
             }
             // The response has no head, so a denial counts only after one that is recent enough.
             let read_head = |client: ValidatorClient| async move { client.get_head().await };
             reader.read_at_min_height(client.clone(), read_head, get_height).await?;
-            client.find_member(key).await
+            client.fetch_member(key, true).await
         };
         reader.read_until_proven(read, Option::is_some).await
     }
@@ -141,7 +141,7 @@ impl Client {
         let read = move |client: ValidatorClient| async move {
             let cause = format!("it knows no member of key {key}");
             client
-                .find_member(key)
+                .fetch_member(key, true)
                 .await?
                 .ok_or(Error::new_unavailable(client.get_validator(), cause))
         };
@@ -176,11 +176,20 @@ impl Client {
 impl ValidatorClient {
     /// Returns the member that holds or held `key`. `None` is only this validator's claim.
     pub async fn find_member(&self, key: PublicKey) -> Result<Option<String>, Error> {
+        self.fetch_member(key, self.allows_stale_reads()).await
+    }
+
+    async fn fetch_member(
+        &self,
+        key: PublicKey,
+        allow_stale: bool,
+    ) -> Result<Option<String>, Error> {
         let (consortium, validator) = (&self.0.identity.consortium, self.get_validator());
         if let Some(member) = consortium.find_member(&key) {
             return Ok(Some(member));
         }
-        let message = v1::GetMemberProofRequest { key: Bytes::copy_from_slice(&key.0) };
+        let message =
+            v1::GetMemberProofRequest { key: Bytes::copy_from_slice(&key.0), allow_stale };
         let call = |channel| async move { build_stub(channel).get_member_proof(message).await };
         let entries = Box::pin(self.call_channel(call)).await?.entries;
         let proof: Result<Vec<CommitCertificate>, _> =
@@ -196,7 +205,8 @@ impl ValidatorClient {
         first: PublicKey,
         second: PublicKey,
     ) -> Result<(), Error> {
-        futures::try_join!(self.find_member(first), self.find_member(second)).map(drop)
+        futures::try_join!(self.fetch_member(first, true), self.fetch_member(second, true))
+            .map(drop)
     }
 
     /// Fails unless this validator proves that `recorded` identifies the request `expected` (R2).

@@ -254,7 +254,7 @@ impl Reader {
         let reader = self.clone();
         run_in_task(async move {
             let query = |client: ValidatorClient| async move {
-                Ok((client.read_range(start, max_count).await?, client.get_validator()))
+                Ok((client.fetch_range(start, max_count, true).await?, client.get_validator()))
             };
             let read =
                 |client| reader.read_at_min_height(client, query, |it| get_height(&it.0.head));

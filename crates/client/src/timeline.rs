@@ -96,7 +96,7 @@ impl ValidatorClient {
         start: Position,
     ) -> Result<Timeline, Error> {
         let query = Page::default().build_query(&SearchQuery::Trade(trade_id.to_owned()), start);
-        Ok(self.query_timeline(query).await?.timeline)
+        Ok(self.fetch_timeline(query, self.allows_stale_reads()).await?.timeline)
     }
 }
 

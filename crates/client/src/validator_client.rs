@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
-use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, USER_AGENT_HEADER, VALIDATOR_SET_HEADER};
+use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, VALIDATOR_SET_HEADER};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::receipt::SearchQuery;
@@ -18,7 +18,6 @@ use kiravale_types::{
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tonic::metadata::MetadataValue;
 
 use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::governance::build_stub;
@@ -34,6 +33,9 @@ const MAX_FOLLOW_CALL_DURATION: Duration = Duration::from_secs(20);
 
 /// Makes each call once, to one validator, and verifies the response. Its connection opens on the
 /// first call and stays open as long as a clone exists.
+///
+/// The validator confirms an absence or a timeline with a quorum, unless the client has `allow_stale`.
+/// The methods `query_*` always allow a stale answer, because their callers ask a quorum themselves.
 #[derive(Clone)]
 pub struct ValidatorClient(pub(crate) Arc<Connection>);
 
@@ -75,19 +77,33 @@ impl ValidatorClient {
 
     /// Looks up the request with `key`. Absence is only this validator's claim.
     pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
-        Ok(self.query_outcome(key, None).await?.0)
+        Ok(self.fetch_outcome(key, None, self.allows_stale_reads()).await?.0)
     }
 
     /// Returns the entry at `position` with its proof, or `None` if this validator's head is lower.
     pub async fn get_entry(&self, position: Position) -> Result<Option<CommitCertificate>, Error> {
-        Ok(self.query_entry(position).await?.into_certificate())
+        Ok(self.fetch_entry(position, self.allows_stale_reads()).await?.into_certificate())
     }
 
     /// Reads at most `max_count` entries from `start`, and at least one if the head covers `start`.
     pub async fn read_range(&self, start: Position, max_count: u32) -> Result<EntryRange, Error> {
+        self.fetch_range(start, max_count, self.allows_stale_reads()).await
+    }
+
+    pub(crate) fn allows_stale_reads(&self) -> bool {
+        self.0.identity.config.allow_stale
+    }
+
+    pub(crate) async fn fetch_range(
+        &self,
+        start: Position,
+        max_count: u32,
+        allow_stale: bool,
+    ) -> Result<EntryRange, Error> {
         let mut verifier = self.build_read_verifier();
         let recent_head = verifier.encode_recent_head();
-        let message = v1::ReadRangeRequest { start_position: start.0, max_count, recent_head };
+        let message =
+            v1::ReadRangeRequest { start_position: start.0, max_count, recent_head, allow_stale };
         let response = self.call(|mut stub| async move { stub.read_range(message).await }).await?;
         verifier.verify_range(response, start, max_count, &PayloadFilter::default()).await
     }
@@ -187,10 +203,20 @@ impl ValidatorClient {
         key: RequestKey,
         expires_at: Option<Timestamp>,
     ) -> Result<(RequestOutcome, DatedReceipt), Error> {
+        self.fetch_outcome(key, expires_at, true).await
+    }
+
+    async fn fetch_outcome(
+        &self,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+        allow_stale: bool,
+    ) -> Result<(RequestOutcome, DatedReceipt), Error> {
         let verifier = self.build_read_verifier();
         let message = v1::GetOutcomeRequest {
             client: Bytes::copy_from_slice(&key.client.0),
             request_id: Bytes::copy_from_slice(&key.request_id.0),
+            allow_stale,
             expires_at_ms: expires_at.map(|expires_at| expires_at.0),
             recent_head: verifier.encode_recent_head(),
         };
@@ -203,20 +229,37 @@ impl ValidatorClient {
     }
 
     pub(crate) async fn query_entry(&self, position: Position) -> Result<RequestOutcome, Error> {
+        self.fetch_entry(position, true).await
+    }
+
+    async fn fetch_entry(
+        &self,
+        position: Position,
+        allow_stale: bool,
+    ) -> Result<RequestOutcome, Error> {
         let verifier = self.build_read_verifier();
         let recent_head = verifier.encode_recent_head();
-        let message = v1::GetEntryRequest { position: position.0, recent_head };
+        let message = v1::GetEntryRequest { position: position.0, recent_head, allow_stale };
         let response = self.call(|mut stub| async move { stub.get_entry(message).await }).await?;
         Ok(verifier.verify_lookup(response, LookupKey::Position(position)).await?.0)
     }
 
     pub(crate) async fn query_timeline(&self, page: PageQuery) -> Result<PageAnswer, Error> {
+        self.fetch_timeline(page, true).await
+    }
+
+    pub(crate) async fn fetch_timeline(
+        &self,
+        page: PageQuery,
+        allow_stale: bool,
+    ) -> Result<PageAnswer, Error> {
         let verifier = self.build_read_verifier();
         let message = v1::GetTimelineRequest {
             query: Some(match &page.query {
                 SearchQuery::Trade(trade_id) => Query::TradeId(trade_id.clone()),
                 _ => Query::Governance(true),
             }),
+            allow_stale,
             start_position: page.start.0,
             end_position: page.end.map(|end| end.0),
             known_positions: page.known_positions.iter().map(|position| position.0).collect(),
@@ -236,10 +279,7 @@ impl ValidatorClient {
         let (start_position, recent_head) = (start.map(|it| it.0), verifier.encode_recent_head());
         let message =
             v1::FollowRequest { start_position, recent_head, filter: Some(filter.into()) };
-        let mut request = tonic::Request::new(message);
-        let user_agent = concat!("kiravale-client/", env!("CARGO_PKG_VERSION"));
-        request.metadata_mut().insert(USER_AGENT_HEADER, MetadataValue::from_static(user_agent));
-        let responses = self.call(|mut stub| async move { stub.follow(request).await }).await?;
+        let responses = self.call(|mut stub| async move { stub.follow(message).await }).await?;
         Ok(FollowCall { verifier, responses, started_at: Instant::now() })
     }
 

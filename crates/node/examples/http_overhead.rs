@@ -168,7 +168,7 @@ impl Connection {
     ) -> Result<Bytes> {
         let request = hyper::Request::builder()
             .method(method)
-            .uri(format!("https://kiravale{path}"))
+            .uri(format!("https://validator{path}"))
             .header("content-type", content_type)
             .header("authorization", &self.token)
             .body(Full::from(body))?;

@@ -26,8 +26,11 @@ pub const VALIDATOR_SET_HEADER: &str = "kiravale-validator-set";
 /// The call metadata with which a stream of submissions negotiates credit (F1). Its value is 1.
 pub const FLOW_CONTROL_HEADER: &str = "kiravale-flow-control";
 
-/// The call metadata that names the caller's software. A `Follow` call with a filter by key needs it.
-pub const USER_AGENT_HEADER: &str = "user-agent";
+/// The `:authority` of every call of an SDK, in all releases.
+pub const SDK_AUTHORITY: &str = "kiravale";
+
+/// An SDK's `user-agent` is this and its version. Validators refuse a version that is too old.
+pub const SDK_USER_AGENT_PREFIX: &str = "kiravale-client/";
 
 /// The upper bounds of `ValidatorStatus.commit_latency_counts`, which has one more, unbounded bucket.
 pub const COMMIT_LATENCY_BOUNDS_MS: [u32; 25] = [

@@ -89,6 +89,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "fetch_members" => client.fetch_members([entry]).await?,
         "attribute_certificate" => _ = client.attribute_certificate(certificate.clone()).await?,
         "search_request_id" => assert_eq!(client.search_request_id(request_ids[0]).await?.len(), 1),
+        "submit_or_cancel_governance" => {
+            let action = GovernanceAction::SuspendValidator { member: "member-5".into() };
+            let request = client.sign_governance(&GovernanceEntry::Propose(action)).await?;
+            client.submit_or_cancel_governance(&request, None).await?;
+        }
         "find_request" => assert_eq!(client.find_request(request_ids[0]).await?.len(), 1),
         "watch_outages" => {
             let (mut events, period) = (client.watch_outages(), std::time::Duration::from_secs(27));
@@ -109,10 +114,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "find_requests" => assert!(client.find_requests(&request_ids, end).await?[0].is_some()),
         "find_first_requests" => {
             assert!(client.find_first_requests(&request_ids, end).await?[0].is_some());
-        }
-        "find_rows" => {
-            let page = client.find_rows(&[trade_id.into()], Position(0), end).await?;
-            assert_eq!(page.trade_count, 1);
         }
         _ => return Err(format!("method {method} has no case").into()),
     }

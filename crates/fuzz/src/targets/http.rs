@@ -43,7 +43,7 @@ impl Target for HttpTarget {
 
     fn process_input(&mut self, input: &[u8]) -> bool {
         let mut parts = input.splitn(2, |&byte| byte == b'\n');
-        let uri = [b"https://kiravale/", parts.next().unwrap_or_default()].concat();
+        let uri = [b"https://validator/", parts.next().unwrap_or_default()].concat();
         let body = parts.next();
         let call = hyper::Request::builder()
             .method(if body.is_some() { Method::POST } else { Method::GET })

@@ -148,6 +148,7 @@ impl Target for ApiTarget {
         let submission =
             v1::SubmitRequest { tag: 1, request: request.as_bytes().clone(), ..Default::default() };
         let outcome = v1::GetOutcomeRequest {
+            allow_stale: true,
             recent_head: Default::default(),
             client: request.get_client().0.to_vec().into(),
             request_id: request.get_key().request_id.0.to_vec().into(),
@@ -158,6 +159,7 @@ impl Target for ApiTarget {
             encode_grpc_frame(&submission).repeat(2),
             encode_grpc_frame(&outcome),
             encode_grpc_frame(&v1::GetEntryRequest {
+                allow_stale: true,
                 position: 1,
                 recent_head: vec![1; 32].into(),
             }),
@@ -200,7 +202,7 @@ impl Target for ApiTarget {
             token => (self.cluster.connect_as_client(), HeaderValue::try_from(token)),
         };
         let Ok(token) = token else { return false };
-        let call = hyper::Request::post(format!("https://kiravale/kiravale.v1.Ledger/{method}"))
+        let call = hyper::Request::post(format!("https://validator/kiravale.v1.Ledger/{method}"))
             .header("content-type", "application/grpc")
             .header(AUTHORIZATION_HEADER, token)
             .body(Full::new(Bytes::copy_from_slice(body)));

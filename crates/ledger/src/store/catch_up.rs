@@ -246,29 +246,16 @@ impl LedgerReader {
         start_offset: u64,
         byte_count: u64,
     ) -> io::Result<Option<VerifiedHeader>> {
-        self.export_range_for(start_offset, byte_count, true)
-    }
-
-    /// Like [`Self::export_range`]. Unless the receiver `accepts_tail`, the range spans a whole
-    /// certificate gap if that fits its limits.
-    pub fn export_range_for(
-        &self,
-        start_offset: u64,
-        byte_count: u64,
-        accepts_tail: bool,
-    ) -> io::Result<Option<VerifiedHeader>> {
         let head = self.0.state.read().head.clone();
         let Some(head) = head.filter(|head| start_offset < head.end_offset) else {
             return Ok(None);
         };
         let minimum_end = start_offset + byte_count.clamp(1, RangeHeader::MAX_REQUESTED_BYTES);
-        let result = self
-            .read_range_header(start_offset..minimum_end, head, accepts_tail)
-            .and_then(|header| {
-                header
-                    .verify(&self.0.get_committee())
-                    .map_err(|error| new_damage_error(error.to_string()))
-            });
+        let result = self.read_range_header(start_offset..minimum_end, head).and_then(|header| {
+            header
+                .verify(&self.0.get_committee())
+                .map_err(|error| new_damage_error(error.to_string()))
+        });
         self.0.watch_read(result, || Some(start_offset)).map(Some)
     }
 
@@ -295,12 +282,7 @@ impl LedgerReader {
         Ok(max_bytes / self.0.options.certificate_interval_bytes)
     }
 
-    fn read_range_header(
-        &self,
-        offsets: Range<u64>,
-        head: StoredHead,
-        accepts_tail: bool,
-    ) -> io::Result<RangeHeader> {
+    fn read_range_header(&self, offsets: Range<u64>, head: StoredHead) -> io::Result<RangeHeader> {
         let start = self.0.locate_block(offsets.start, &head)?;
         let segments = &self.0.segments.with_read_ahead();
         let mut reader = PrefixReader { segments, offset: start.offset, buffer: Bytes::new() };
@@ -315,8 +297,6 @@ impl LedgerReader {
         };
         for stored in stored_heads.chain([Ok(head)]) {
             let stored = stored?;
-            let may_cut = accepts_tail
-                || stored.end_offset.saturating_sub(start.offset) > RangeHeader::MAX_RANGE_BYTES;
             while reader.offset < stored.end_offset {
                 let block = reader.read_block()?;
                 header_bytes += count_prefix_bytes(&block);
@@ -324,8 +304,7 @@ impl LedgerReader {
                 let interval_count = stored.end_offset.saturating_sub(reader.offset)
                     / self.0.options.certificate_interval_bytes;
                 blocks.push(block);
-                let is_in_gap =
-                    may_cut && block_count.min(interval_count) >= MAX_SKIPPED_CERTIFICATE_COUNT;
+                let is_in_gap = block_count.min(interval_count) >= MAX_SKIPPED_CERTIFICATE_COUNT;
                 if header_bytes > MAX_HEADER_BYTES || is_in_gap && is_full(&reader, header_bytes) {
                     break;
                 }

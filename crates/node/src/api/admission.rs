@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_flow::{Source, find_failure};
-use kiravale_types::{CertifiedHead, EntryKind, Position, Request, RequestError, RequestKey, Role};
+use kiravale_types::{
+    CertifiedHead, EntryKind, Position, PublicKey, Request, RequestError, RequestKey, Role,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
@@ -28,11 +30,26 @@ const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_INLINE_DEMAND_BYTES_S: u64 = 2_000_000;
 const MAX_INLINE_BYTES: usize = 16 << 10;
 
+/// The most requests of unknown authors that wait for a linearizable head.
+pub(super) const MAX_UNKNOWN_AUTHOR_COUNT: usize = 16_384;
+
+/// Why a request does not enter the queue.
+enum Screening {
+    Decided(Decision),
+    UnknownAuthor(PublicKey),
+}
+
+impl From<Decision> for Screening {
+    fn from(decision: Decision) -> Self {
+        Self::Decided(decision)
+    }
+}
+
 impl Handlers {
     /// Starts the admission of `bytes`, which ends in exactly one decision on `ticket`. `source` is
     /// `None` for a caller that belongs to no member.
     pub(super) fn admit_request(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         source: Option<Source>,
         bytes: Bytes,
@@ -45,7 +62,8 @@ impl Handlers {
         }
         let (request, source) = match self.screen_request(caller, source, bytes) {
             Ok(screened) => screened,
-            Err(decision) => return ticket.send_decision(decision),
+            Err(Screening::Decided(decision)) => return ticket.send_decision(decision),
+            Err(Screening::UnknownAuthor(author)) => return self.refuse_author(author, ticket),
         };
         #[cfg(any(test, feature = "fault-injection"))]
         if let Some(decision) = self.false_replies.forge_decision(&request, &self.context.ledger) {
@@ -67,6 +85,21 @@ impl Handlers {
         } else {
             self.queue_request(source, request, ticket);
         }
+    }
+
+    /// Rejects the request only if a linearizable head lacks `author` too.
+    fn refuse_author(self: &Arc<Self>, author: PublicKey, ticket: Ticket) {
+        let Ok(permit) = self.unknown_author_permits.clone().try_acquire_owned() else {
+            return ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
+        };
+        let handlers = self.clone();
+        tokio::spawn(async move {
+            ticket.send_decision(match handlers.decide_role(&author).await {
+                Err(KeyRefusal::Unregistered) => Decision::Rejected(Rejection::UnauthorizedAuthor),
+                _ => Decision::Refused(RefusalCause::NotReady),
+            });
+            drop(permit);
+        });
     }
 
     pub(super) fn queue_request(&self, source: Source, request: Request, ticket: Ticket) {
@@ -156,19 +189,19 @@ impl Handlers {
         caller: Caller,
         source: Option<Source>,
         bytes: Bytes,
-    ) -> Result<(Request, Source), Decision> {
+    ) -> Result<(Request, Source), Screening> {
         let reject_invalid = |error| Decision::Rejected(Rejection::Invalid(error));
         if caller.role == Role::Auditor {
-            return Err(Decision::Rejected(Rejection::UnauthorizedCaller));
+            return Err(Decision::Rejected(Rejection::UnauthorizedCaller).into());
         }
         let request = Request::parse_submission(bytes).map_err(reject_invalid)?;
         if request.get_ledger_id() != self.context.ledger_id {
-            return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())));
+            return Err(reject_invalid(RequestError::OtherLedger(request.get_ledger_id())).into());
         }
         // The registry of a starting validator may be out of date (D3).
         let status = self.context.core.get_status();
         if status.phase == kiravale_consensus::Phase::Starting {
-            return Err(Decision::Refused(RefusalCause::NotReady));
+            return Err(Decision::Refused(RefusalCause::NotReady).into());
         }
         let kind = request.get_kind();
         let may_submit = |role: Role| match role {
@@ -177,26 +210,25 @@ impl Handlers {
         };
         // A governance key may be offline, so a client relays its entries.
         let may_relay = may_submit(caller.role) || kind == EntryKind::Governance;
-        let is_authorized = may_relay
-            && match self.decide_role(&request.get_client()) {
-                Err(KeyRefusal::Undecided) => {
-                    return Err(Decision::Refused(RefusalCause::NotReady));
-                }
-                role => role.is_ok_and(may_submit),
-            };
+        let author_role = self.find_role(&request.get_client());
+        let is_authorized = may_relay && author_role.is_ok_and(may_submit);
         let Some(source) = source.filter(|_| is_authorized) else {
             // A recorded request stays so after its author is revoked (R2).
             let may_read = may_relay && self.authority.check_access(caller).is_ok();
-            return Err(match may_read.then(|| self.find_recorded(&request.get_key())) {
+            let decision = match may_read.then(|| self.find_recorded(&request.get_key())) {
                 Some(Ok(Some((position, head)))) => {
                     Decision::RecordedUnauthorized { submitted: request, position, head }
                 }
                 Some(Err(_)) => Decision::Refused(RefusalCause::NotReady),
+                _ if may_relay && author_role == Err(KeyRefusal::Undecided) => {
+                    return Err(Screening::UnknownAuthor(request.get_client()));
+                }
                 _ => Decision::Rejected(Rejection::UnauthorizedAuthor),
-            });
+            };
+            return Err(decision.into());
         };
         match find_failure(&status) {
-            Some(cause) => Err(Decision::Refused(cause)),
+            Some(cause) => Err(Decision::Refused(cause).into()),
             None => Ok((request, source)),
         }
     }

@@ -1,21 +1,29 @@
-//! The check of each call's access token. A connection's token is verified once, and its key's
-//! registration at every call.
+//! The check of each call's access token. A connection may carry the calls of many keys, so no
+//! token's result depends on another's.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::future::poll_immediate;
 use hyper::header::HeaderValue;
 use kiravale_proto::{AccessClaims, TokenError};
-use kiravale_types::{PublicKey, Role};
+use kiravale_types::{PublicKey, Role, Signature};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use super::Handlers;
 use super::governance::KeyRefusal;
-use super::limits::{Connection, LimitError};
-use crate::common::clock::ClockReading;
+use super::limits::{Call, Connection, LimitError};
 
-/// After this many invalid signatures a connection's tokens are refused without verification.
+/// After this many invalid signatures in a row, a connection's verifications are paced.
 const MAX_FAILURE_COUNT: usize = 8;
+/// The time between two paced verifications of all connections together.
+const PACED_VERIFICATION_INTERVAL: Duration = Duration::from_millis(1);
+/// The most recent tokens of a connection that need no second verification.
+const MAX_CACHED_TOKEN_COUNT: usize = 32;
 
 /// The registered key that made a call.
 #[derive(Debug, Clone, Copy)]
@@ -32,8 +40,15 @@ pub(super) struct Authenticator {
     connection: Arc<Connection>,
     /// The key of the TLS handshake, which tokens name.
     server_key: PublicKey,
-    last_token: Option<(HeaderValue, AccessClaims)>,
-    callers: HashMap<PublicKey, Caller>,
+    signatures: Mutex<SignatureResults>,
+    /// Its holder waits for `Handlers::verification_queue`, so connections take turns.
+    verification_queue: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct SignatureResults {
+    /// The newest is first.
+    valid_tokens: VecDeque<(AccessClaims, Signature)>,
     failure_count: usize,
 }
 
@@ -53,72 +68,76 @@ impl Authenticator {
         connection: Arc<Connection>,
         server_key: PublicKey,
     ) -> Self {
-        Self {
-            handlers,
-            connection,
-            server_key,
-            last_token: None,
-            callers: HashMap::new(),
-            failure_count: 0,
+        let (signatures, verification_queue) = Default::default();
+        Self { handlers, connection, server_key, signatures, verification_queue }
+    }
+
+    /// Returns a new call, and the key that signed the token in `header`. Until that is known, and
+    /// after an error, the call is charged to the connection's address.
+    pub async fn open_call(
+        &self,
+        header: Option<&HeaderValue>,
+        cancellation: Option<Arc<Notify>>,
+    ) -> (Arc<Call>, Result<Caller, AuthenticationError>) {
+        let open_anonymous_call =
+            || Call::open_anonymous(self.connection.clone(), cancellation.clone());
+        let result = async {
+            let mut authentication = pin!(self.authenticate_token(header));
+            let caller = match poll_immediate(&mut authentication).await {
+                Some(result) => result?,
+                None => {
+                    let call = open_anonymous_call();
+                    call.pause_input()?;
+                    authentication.await?
+                }
+            };
+            Ok((Call::open(self.connection.clone(), caller, cancellation.clone())?, caller))
+        };
+        match result.await {
+            Ok((call, caller)) => (call, Ok(caller)),
+            Err(error) => (open_anonymous_call(), Err(error)),
         }
     }
 
-    /// Returns the key that signed the token in `header`.
-    pub fn authenticate_call(
-        &mut self,
+    async fn authenticate_token(
+        &self,
         header: Option<&HeaderValue>,
     ) -> Result<Caller, AuthenticationError> {
         let header = header.ok_or(TokenError::Malformed)?;
-        let now = self.handlers.context.clock.read_time();
-        if let Some((verified, claims)) = &self.last_token
-            && verified == header
-        {
-            return self.check_claims(claims, now);
-        }
-        let (claims, caller) = self.verify_token(header, now)?;
-        if self.last_token.is_none() {
-            self.connection.assign_caller(caller)?;
-        }
-        self.last_token = Some((header.clone(), claims));
-        self.callers.insert(caller.key, caller);
-        Ok(caller)
-    }
-
-    /// Returns everyone who has made a call on the connection.
-    pub fn list_callers(&self) -> Vec<Caller> {
-        self.callers.values().copied().collect()
-    }
-
-    fn check_claims(
-        &self,
-        claims: &AccessClaims,
-        now: ClockReading,
-    ) -> Result<Caller, AuthenticationError> {
-        let key = claims.caller;
-        let role = self.handlers.decide_role(&key).map_err(|refusal| match refusal {
-            KeyRefusal::Unregistered => TokenError::UnknownKey(key).into(),
-            KeyRefusal::Undecided => AuthenticationError::UndecidedKey(key),
-        })?;
+        let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), self.server_key)?;
+        let (key, now) = (claims.caller, self.handlers.context.clock.read_time());
         // While a step is held back either clock may be the right one, so a token may follow either.
         let check_expiry =
             |now| claims.check_expiry(now).map(|()| claims.expires_at.duration_since(now));
         let lifetime = check_expiry(now.system_time).or_else(|_| check_expiry(now.time))?;
-        Ok(Caller { key, role, deadline: Instant::now() + lifetime })
+        let deadline = Instant::now() + lifetime;
+        let role = self.handlers.decide_role(&key).await.map_err(|refusal| match refusal {
+            KeyRefusal::Unregistered => TokenError::UnknownKey(key).into(),
+            KeyRefusal::Undecided => AuthenticationError::UndecidedKey(key),
+        })?;
+        self.verify_signature(claims, signature).await?;
+        Ok(Caller { key, role, deadline })
     }
 
-    fn verify_token(
-        &mut self,
-        header: &HeaderValue,
-        now: ClockReading,
-    ) -> Result<(AccessClaims, Caller), AuthenticationError> {
-        let context = &self.handlers.context;
-        let (claims, signature) = AccessClaims::decode_header(header.as_bytes(), self.server_key)?;
-        let caller = self.check_claims(&claims, now)?;
-        if self.failure_count >= MAX_FAILURE_COUNT {
-            return Err(TokenError::Signature.into());
+    async fn verify_signature(
+        &self,
+        claims: AccessClaims,
+        signature: Signature,
+    ) -> Result<(), TokenError> {
+        if self.signatures.lock().valid_tokens.contains(&(claims, signature)) {
+            return Ok(());
         }
-        let verification = claims.verify_signature(&context.ledger_id, &signature);
-        verification.inspect_err(|_| self.failure_count += 1)?;
-        Ok((claims, caller))
+        if self.signatures.lock().failure_count >= MAX_FAILURE_COUNT {
+            let _connection_guard = self.verification_queue.lock().await;
+            let _listener_guard = self.handlers.verification_queue.lock().await;
+            sleep(PACED_VERIFICATION_INTERVAL).await;
+        }
+        let result = claims.verify_signature(&self.handlers.context.ledger_id, &signature);
+        let mut signatures = self.signatures.lock();
+        result.inspect_err(|_| signatures.failure_count += 1)?;
+        signatures.failure_count = 0;
+        signatures.valid_tokens.truncate(MAX_CACHED_TOKEN_COUNT - 1);
+        signatures.valid_tokens.push_front((claims, signature));
+        Ok(())
     }
 }

@@ -1,18 +1,18 @@
 //! The registered keys and validator sets as the API sees them, and the handlers that return them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::Phase;
-use kiravale_flow::find_failure;
 use kiravale_ledger::LedgerReader;
 use kiravale_types::governance::RegistryView;
-use kiravale_types::{ChainState, CommitCertificate, Committee, Height, PublicKey, Role};
+use kiravale_types::{ChainState, CommitCertificate, Committee, PublicKey, Role};
 use tokio::sync::watch;
 
 use super::Handlers;
 use super::authentication::Caller;
-use super::reads::ReadError;
+use super::limits::Connection;
+use super::reads::{ReadError, Requester};
 
 /// A change of 256 validators has 200 KB, and gRPC clients accept 4 MiB by default.
 pub(super) const MAX_CHANGE_COUNT: usize = 16;
@@ -37,7 +37,7 @@ pub(super) struct Authority {
 /// Why a key has no role.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum KeyRefusal {
-    /// It is revoked, or a current ledger has not registered it or has suspended it.
+    /// It is revoked, or unknown or suspended at a linearizable head.
     Unregistered,
     /// Blocks that this server lacks may have registered or reinstated it.
     Undecided,
@@ -92,41 +92,40 @@ impl Authority {
         self.get_role(&caller.key).map(drop).ok_or(ReadError::Revoked(caller.key))
     }
 
-    /// Waits until one of the callers that `list_callers` returns has lost its role.
-    pub async fn wait_for_revocation(&self, list_callers: impl Fn() -> Vec<Caller>) {
-        let mut changes = self.state.subscribe();
+    /// Evicts from `connection` each key that loses its role. It never returns.
+    pub async fn evict_revoked_keys(&self, connection: &Arc<Connection>) {
+        let (mut changes, is_revoked) =
+            (self.state.subscribe(), |it: &_| self.get_role(it).is_none());
         while changes.changed().await.is_ok() {
-            if list_callers().iter().any(|caller| self.get_role(&caller.key).is_none()) {
-                return tokio::time::sleep(REVOCATION_GRACE_PERIOD).await;
+            let keys = BTreeSet::from_iter(connection.list_keys().into_iter().filter(is_revoked));
+            if !keys.is_empty() {
+                tokio::time::sleep(REVOCATION_GRACE_PERIOD).await;
+                keys.into_iter().for_each(|key| connection.evict_revoked_key(key));
             }
         }
     }
 }
 
 impl Handlers {
-    /// Returns the role of `key` at the ledger's head.
-    pub(super) fn decide_role(&self, key: &PublicKey) -> Result<Role, KeyRefusal> {
+    /// Returns the role of `key` at the ledger's head. Only a revocation, which is permanent, is final.
+    pub(super) fn find_role(&self, key: &PublicKey) -> Result<Role, KeyRefusal> {
         let state = self.context.ledger.get_chain_state();
-        state.get_role(key).ok_or_else(|| {
-            match state.registry.is_revoked(key) || self.is_current_height(state.header.height) {
-                true => KeyRefusal::Unregistered,
-                false => KeyRefusal::Undecided,
-            }
+        state.get_role(key).ok_or_else(|| match state.registry.is_revoked(key) {
+            true => KeyRefusal::Unregistered,
+            false => KeyRefusal::Undecided,
         })
     }
 
-    /// Returns whether this server has started and hears a quorum, of which at most f report a
-    /// height above `height`.
-    fn is_current_height(&self, height: Height) -> bool {
-        let (core, committee) = (&self.context.core, &self.context.get_membership().committee);
-        let status = core.get_status();
-        let peer_heights = match status.phase {
-            Phase::Replica => core.get_polled_heights(),
-            _ if find_failure(&status).is_some() => return false,
-            _ => status.peers.iter().filter(|it| it.is_alive).map(|it| it.height).collect(),
-        };
-        let higher_count = peer_heights.iter().filter(|&&it| it > height).count();
-        peer_heights.len() >= committee.get_quorum() && higher_count <= committee.get_fault_limit()
+    /// Like [`Self::find_role`], but decides an unknown or suspended key at a linearizable head.
+    pub(super) async fn decide_role(&self, key: &PublicKey) -> Result<Role, KeyRefusal> {
+        match self.find_role(key) {
+            Err(KeyRefusal::Undecided)
+                if self.confirm_head(Requester::UnknownKey).await.is_ok() =>
+            {
+                self.find_role(key).or(Err(KeyRefusal::Unregistered))
+            }
+            result => result,
+        }
     }
 
     pub(super) async fn get_registry(
@@ -137,7 +136,7 @@ impl Handlers {
         self.charge_call(caller, REGISTRY_COST_BYTES).await?;
         self.check_started()?;
         let state = self.context.ledger.get_chain_state();
-        self.authority.check_access(caller)?;
+        self.check_read_access(caller)?;
         Ok(RegistryView::new(&state, self.context.clock.read_block_time(), clients_of))
     }
 
@@ -146,8 +145,12 @@ impl Handlers {
         &self,
         caller: Caller,
         key: PublicKey,
+        allow_stale: bool,
     ) -> Result<Vec<CommitCertificate>, ReadError> {
         self.check_started()?;
+        if !allow_stale && self.find_member(&key).is_none() {
+            self.confirm_head(Requester::RegisteredKey).await?;
+        }
         let ledger = &self.context.ledger;
         let positions = ledger.get_chain_state().registry.list_proof_positions(&key);
         let Some(head) = ledger.get_head() else { return Ok(Vec::new()) };
@@ -156,7 +159,7 @@ impl Handlers {
         for position in positions {
             proof.extend(self.read_certificate(position, head.clone(), false).await?);
         }
-        self.authority.check_access(caller)?;
+        self.check_read_access(caller)?;
         Ok(proof)
     }
 
@@ -171,7 +174,7 @@ impl Handlers {
         certificate: CommitCertificate,
     ) -> Result<CommitCertificate, ReadError> {
         let key = certificate.entry.request.get_client();
-        let proof = self.get_member_proof(caller, key).await?;
+        let proof = self.get_member_proof(caller, key, true).await?;
         let committee = &self.authority.get_newest_set();
         let is_proven = !proof.is_empty() || committee.find_member_name(&key).is_some();
         Ok(certificate.with_member(self.find_member(&key).filter(|_| is_proven), proof, committee))

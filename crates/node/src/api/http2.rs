@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use hyper::header::CONTENT_LENGTH;
 use hyper::{Request, Response};
 use kiravale_proto::CONNECTION_WINDOW_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 /// Clients assume 100 until they have the server's settings.
@@ -32,11 +34,12 @@ struct IncomingBody {
     declared_bytes: Option<u64>,
 }
 
-/// Each item of `windows`, which never ends, replaces the receive window of every stream.
+/// Each item of `windows`, which never ends, replaces the receive window of every stream. A
+/// notification of the second argument of `start_call` resets that call's stream.
 pub(super) async fn serve_http2<B, F>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     windows: impl Stream<Item = u32>,
-    start_call: impl Fn(Request<tonic::body::Body>) -> F,
+    start_call: impl Fn(Request<tonic::body::Body>, Arc<Notify>) -> F,
 ) -> Result<(), h2::Error>
 where
     B: Body<Data: Default + Send, Error: Send> + Send + 'static,
@@ -61,7 +64,9 @@ where
             }
             while let Poll::Ready(call) = connection.poll_accept(context)? {
                 let Some((request, responder)) = call else { return Poll::Ready(Ok(())) };
-                tokio::spawn(send_response(start_call(wrap_request(request)), responder));
+                let cancellation = Arc::<Notify>::default();
+                let response = start_call(wrap_request(request), cancellation.clone());
+                tokio::spawn(send_response(response, responder, cancellation));
             }
             // It fails until the client has acknowledged the previous settings.
             if next_window.take_if(|it| connection.set_initial_window_size(*it).is_ok()).is_none() {
@@ -95,11 +100,13 @@ fn wrap_request(request: Request<RecvStream>) -> Request<tonic::body::Body> {
 async fn send_response<B: Body<Data: Default>>(
     response: impl Future<Output = Result<Response<B>, Infallible>>,
     mut responder: SendResponse<B::Data>,
+    cancellation: Arc<Notify>,
 ) -> Result<(), h2::Error> {
     let Ok(response) = tokio::select! {
         biased;
         response = response => response,
         reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
+        () = cancellation.notified() => return Err(Reason::CANCEL.into()),
     };
     let (mut head, body) = response.into_parts();
     if body.is_end_stream() {
@@ -108,13 +115,21 @@ async fn send_response<B: Body<Data: Default>>(
     if let Some(byte_count) = body.size_hint().exact() {
         head.headers.entry(CONTENT_LENGTH).or_insert(byte_count.into());
     }
-    send_body(body, responder.send_response(Response::from_parts(head, ()), false)?).await
+    let mut stream = responder.send_response(Response::from_parts(head, ()), false)?;
+    tokio::select! {
+        biased;
+        () = cancellation.notified() => {}
+        result = send_body(body, &mut stream) => return result,
+    }
+    // Unlike a drop, this frees the data that waits for the send window.
+    stream.send_reset(Reason::CANCEL);
+    Ok(())
 }
 
 /// It takes the next frame only once the send window has room for a part of the last one.
 async fn send_body<B: Body<Data: Default>>(
     body: B,
-    mut stream: SendStream<B::Data>,
+    stream: &mut SendStream<B::Data>,
 ) -> Result<(), h2::Error> {
     let mut body = pin!(body);
     loop {

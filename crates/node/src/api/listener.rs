@@ -1,28 +1,30 @@
 //! Accepts connections, and runs TLS and HTTP/2 or HTTP/1.1 on each within fixed limits.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Buf;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
-use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use kiravale_flow::INITIAL_CREDIT_BYTES;
 use kiravale_network::handshake_limiter::{HandshakeLimiter, HandshakePermit};
 use kiravale_network::uplink::{PacedStream, TrafficClass};
 use kiravale_network::{socket, tls};
-use kiravale_proto::STREAM_WINDOW_BYTES;
 use kiravale_proto::v1::ledger_server::Ledger;
+use kiravale_proto::{AUTHORIZATION_HEADER, STREAM_WINDOW_BYTES};
 use kiravale_types::{PublicKey, Role};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_rustls::LazyConfigAcceptor;
@@ -36,7 +38,7 @@ use super::Handlers;
 use super::authentication::{AuthenticationError, Authenticator};
 use super::grpc::{build_retry_status, negotiates_credit};
 use super::http2::serve_http2;
-use super::limits::{Call, Connection, ConnectionTable, LimitError};
+use super::limits::{Connection, ConnectionTable, LimitError};
 use super::routing::Services;
 use crate::common::membership::OwnMembership;
 use crate::storage::data_directory::find_own_descriptor;
@@ -52,6 +54,16 @@ const HTTP1_IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// In this time the clients of a rotated key receive the set change and their pending outcomes.
 const RETIRED_KEY_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// What the calls of one connection share.
+struct CallServer<L> {
+    services: Arc<Services<L>>,
+    authenticator: Authenticator,
+    /// The first valid token refunds it.
+    permit: Mutex<Option<HandshakePermit>>,
+    /// See [`watch_window`].
+    exemption: watch::Sender<bool>,
+}
 
 /// Serves `service`, the standard gRPC services and HTTP/JSON.
 pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
@@ -86,8 +98,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
         tasks.spawn(async move {
             let connection = &registration.0;
             let authenticator =
-                Mutex::new(Authenticator::new(handlers.clone(), connection.clone(), server_key));
-            let list_callers = || authenticator.lock().list_callers();
+                Authenticator::new(handlers.clone(), connection.clone(), server_key);
             let serve = async {
                 let handshake = accept_tls(stream, address.ip(), config, &limiter, connection);
                 if let Ok((stream, permit)) = handshake.await {
@@ -96,8 +107,8 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
                         permit,
                         connection,
                         &handlers,
-                        &services,
-                        &authenticator,
+                        services,
+                        authenticator,
                     )
                     .await;
                 }
@@ -106,7 +117,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             tokio::select! {
                 biased;
                 () = connection.wait_until_closed() => {}
-                () = handlers.authority.wait_for_revocation(list_callers) => {}
+                () = handlers.authority.evict_revoked_keys(connection) => {}
                 () = wait_for_key_retirement(&handlers, server_key) => {}
                 () = serve => {}
             }
@@ -165,23 +176,12 @@ async fn serve_connection(
     permit: HandshakePermit,
     connection: &Arc<Connection>,
     handlers: &Handlers,
-    services: &Services<impl Ledger>,
-    authenticator: &Mutex<Authenticator>,
+    services: Arc<Services<impl Ledger>>,
+    authenticator: Authenticator,
 ) {
     let (exemption, is_exempt) = watch::channel(false);
     let permit = Mutex::new(Some(permit));
-    let start_call = |request: Request<Body>| {
-        let has_credit = negotiates_credit(request.headers());
-        let call = Call::open(connection.clone());
-        let response = services.route_call(&mut authenticator.lock(), call.clone(), request);
-        if let Some(permit) = permit.lock().take_if(|_| connection.get_role().is_some()) {
-            permit.refund_address();
-        }
-        if connection.get_role().is_some_and(|it| has_credit || matches!(it, Role::Validator(_))) {
-            exemption.send_if_modified(|it| !std::mem::replace(it, true));
-        }
-        response.map_ok(|response| response.map(|body| call.wrap_response(body)))
-    };
+    let server = Arc::new(CallServer { services, authenticator, permit, exemption });
     let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
     let get_class = || match connection.get_role() {
@@ -193,9 +193,13 @@ async fn serve_connection(
     let stream = InspectReader::new(stream, |bytes: &[u8]| connection.record_input(bytes.len()));
     let result: Result<(), axum::BoxError> = if is_http2 {
         let windows = watch_window(handlers.uploads.watch_throttling(), is_exempt);
+        let start_call =
+            |request, cancellation| server.clone().serve_call(request, Some(cancellation));
         serve_http2(stream, windows, start_call).err_into().await
     } else {
-        let service = service_fn(|request: Request<Incoming>| start_call(request.map(Body::new)));
+        let service = service_fn(|request: Request<Incoming>| {
+            server.clone().serve_call(request.map(Body::new), None)
+        });
         http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HTTP1_IDLE_TIMEOUT)
@@ -206,6 +210,30 @@ async fn serve_connection(
     };
     if let Err(error) = result {
         tracing::debug!(%error, "API connection failed");
+    }
+}
+
+impl<L: Ledger> CallServer<L> {
+    async fn serve_call(
+        self: Arc<Self>,
+        request: Request<Body>,
+        cancellation: Option<Arc<Notify>>,
+    ) -> Result<
+        Response<impl hyper::body::Body<Data: Buf + Default + Send, Error = Status>>,
+        Infallible,
+    > {
+        let token = request.headers().get(AUTHORIZATION_HEADER);
+        let (call, caller) = self.authenticator.open_call(token, cancellation).await;
+        if let Ok(caller) = &caller {
+            if let Some(permit) = self.permit.lock().take() {
+                permit.refund_address();
+            }
+            if negotiates_credit(request.headers()) || matches!(caller.role, Role::Validator(_)) {
+                self.exemption.send_if_modified(|it| !std::mem::replace(it, true));
+            }
+        }
+        let response = self.services.route_call(caller, call.clone(), request).await?;
+        Ok(response.map(|body| call.wrap_response(body)))
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod admission;
 mod authentication;
+mod client_version;
 mod drain;
 #[cfg(any(test, feature = "fault-injection"))]
 mod false_replies;
@@ -37,7 +38,7 @@ use kiravale_network::Transport;
 use kiravale_types::{CertifiedHead, ChainState, Committee, Digest, Request};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
 
 use self::flow_control::FlowControl;
@@ -94,6 +95,9 @@ struct Handlers {
     flow_control: FlowControl,
     uploads: Arc<Uploads>,
     pending: PendingTable,
+    unknown_author_permits: Arc<Semaphore>,
+    /// Held for each paced verification of a token.
+    verification_queue: tokio::sync::Mutex<()>,
     reads: ReadResources,
     head_changes: watch::Sender<()>,
     caught_up: Notify,
@@ -119,6 +123,8 @@ impl Api {
             flow_control: FlowControl::new(own_member, member_count),
             uploads: Arc::new(Uploads::new(own_member, member_count, context.link_mbit_s)),
             pending: PendingTable::default(),
+            unknown_author_permits: Semaphore::new(admission::MAX_UNKNOWN_AUTHOR_COUNT).into(),
+            verification_queue: Default::default(),
             reads: ReadResources::new(context.read_limits, context.trade_index.clone()),
             head_changes: watch::Sender::new(()),
             caught_up: Notify::new(),
@@ -143,6 +149,12 @@ impl Api {
         let service = grpc::GrpcService(self.0.clone());
         let connections = listener::accept_connections(&self.0, service, streams, wrap_stream);
         tokio::join!(connections, self.0.run_tasks());
+    }
+
+    /// Makes the linearizable reads that renew the read lease and confirm absences, with `client`. It
+    /// verifies certificates, so run it off the API thread. It never returns.
+    pub async fn query_latest_heads(self, client: kiravale_client::Client) {
+        self.0.query_latest_heads(client).await;
     }
 
     /// Returns the state of the admission queue and of the clients' credit.
@@ -228,7 +240,10 @@ impl Handlers {
         if self.context.core.is_release_incompatible() {
             return Err("this release cannot follow the ledger; run that of the validators");
         }
-        check_readiness(&self.context.core.get_status(), self.get_ledger_time_lead())
+        check_readiness(&self.context.core.get_status(), self.get_ledger_time_lead())?;
+        self.has_lease()
+            .then_some(())
+            .ok_or("no quorum has confirmed its ledger within read_lease_s")
     }
 
     async fn track_own_member(&self) {

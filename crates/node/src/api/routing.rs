@@ -11,16 +11,17 @@ use hyper::header::CONTENT_TYPE;
 use hyper::{Request, Response};
 use kiravale_proto::v1::governance_server::GovernanceServer;
 use kiravale_proto::v1::ledger_server::{Ledger, LedgerServer};
-use kiravale_proto::{AUTHORIZATION_HEADER, KEY_SUCCESSION_HEADER, VALIDATOR_SET_HEADER};
+use kiravale_proto::{KEY_SUCCESSION_HEADER, VALIDATOR_SET_HEADER};
 use kiravale_types::encoding::encode;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::Service;
 use tonic::metadata::MetadataValue;
 
-use super::authentication::{Authenticator, Caller};
+use super::authentication::{AuthenticationError, Caller};
+use super::client_version::check_client_version;
 use super::grpc::GovernanceService;
-use super::limits::Call;
+use super::limits::{Call, discard_unread_rest};
 use super::listener::MAX_MESSAGE_BYTES;
 use super::{Handlers, grpc, http};
 
@@ -49,16 +50,21 @@ impl<L: Ledger> Services<L> {
         }
     }
 
-    /// Starts a call. An authenticated one carries its `Caller` and its connection as extensions.
+    /// Starts a call. An authenticated one carries its `Caller` and a weak `Call` as extensions.
     pub fn route_call(
         &self,
-        authenticator: &mut Authenticator,
+        caller: Result<Caller, AuthenticationError>,
         call: Arc<Call>,
         mut request: Request<Body>,
     ) -> BoxFuture<'static, Result<Response<Body>, Infallible>> {
+        if !is_grpc_call(&request) {
+            request = request.map(|body| discard_unread_rest(body, call.clone()));
+        } else if let Err(status) = check_client_version(&request) {
+            return future::ok(status.into_http()).boxed();
+        }
         let path = request.uri().path();
         let is_public = http::is_public_path(path) || grpc::is_health_path(path);
-        match authenticator.authenticate_call(request.headers().get(AUTHORIZATION_HEADER)) {
+        match caller {
             Ok(caller) => drop(request.extensions_mut().insert(caller)),
             Err(_) if is_public => return self.dispatch_call(call, request),
             Err(error) => {
@@ -97,7 +103,7 @@ impl<L: Ledger> Services<L> {
         let member = uploader.and_then(|caller| self.handlers.find_submitting_member(*caller));
         let pacer = member.map(|member| (self.handlers.uploads.clone(), member));
         let (mut head, body) = request.into_parts();
-        head.extensions.insert(call.get_connection().clone());
+        head.extensions.insert(Arc::downgrade(&call));
         let reservation = call.reserve_bytes(head.uri.query().map_or(0, str::len));
         let request =
             match reservation.and_then(|()| call.wrap_request(body, is_known_service, pacer)) {

@@ -1,6 +1,6 @@
 //! One caller's sequence of submissions, and their outcomes.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use super::Handlers;
 use super::authentication::Caller;
 use super::grpc::encode_refusal;
-use super::limits::{Connection, RetainedBytes};
+use super::limits::{Call, RetainedBytes};
 use super::reads::{ReplyCharge, ReplyKind, ReplyQueue};
 use crate::common::metrics::{AdmissionOutcome, Stage};
 
@@ -35,7 +35,7 @@ pub(super) struct Session {
     /// `None` if the caller belongs to no member.
     source: Option<Source>,
     is_credit_sent: bool,
-    charged_connection: Option<Arc<Connection>>,
+    charged_call: Weak<Call>,
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
     receiver: mpsc::UnboundedReceiver<Notice>,
@@ -63,7 +63,7 @@ pub(super) struct Ticket {
     pub order_token: Arc<()>,
     tag: u64,
     byte_count: usize,
-    charged_connection: Option<Arc<Connection>>,
+    charged_call: Weak<Call>,
     /// `None` once the decision is sent.
     sender: Option<NoticeSender>,
 }
@@ -167,7 +167,7 @@ impl Session {
             caller,
             source,
             is_credit_sent: false,
-            charged_connection: None,
+            charged_call: Weak::new(),
             sender,
             receiver,
             order_token: Arc::default(),
@@ -184,9 +184,9 @@ impl Session {
         }
     }
 
-    /// Charges `connection` for each decision, which holds its request, until its outcome is built.
-    pub fn charge_decisions(&mut self, connection: Arc<Connection>) {
-        self.charged_connection = Some(connection);
+    /// Charges `call` for each decision, which holds its request, until its outcome is built.
+    pub fn charge_decisions(&mut self, call: Weak<Call>) {
+        self.charged_call = call;
     }
 
     pub fn handle_demand(&self, demand: Demand) {
@@ -228,8 +228,7 @@ impl Session {
         let is_own_key = self.source.is_some()
             && state.get_role(&key.client) == state.get_role(&self.caller.key);
         let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
-        let recorded =
-            recorded.filter(|_| self.handlers.authority.check_access(self.caller).is_ok());
+        let recorded = recorded.filter(|_| self.handlers.check_read_access(self.caller).is_ok());
         self.create_ticket(tag, 0).send_decision(match recorded {
             Some((position, head)) => Decision::Found { signature, position, head },
             None => Decision::Rejected(Rejection::Absent),
@@ -363,7 +362,7 @@ impl Session {
             order_token: self.order_token.clone(),
             tag,
             byte_count,
-            charged_connection: self.charged_connection.clone(),
+            charged_call: self.charged_call.clone(),
             sender,
         }
     }
@@ -418,7 +417,7 @@ impl Ticket {
         if let Some(sender) = self.sender.take() {
             let retained_bytes = self.byte_count + size_of::<Notice>();
             let _ = sender.send(Notice::Decided(Decided {
-                _charge: self.charged_connection.take().map(|it| it.retain_bytes(retained_bytes)),
+                _charge: self.charged_call.upgrade().map(|it| it.retain_bytes(retained_bytes)),
                 tag: self.tag,
                 decided_at: self.is_traced.then(Instant::now),
                 byte_count: self.byte_count,

@@ -12,6 +12,7 @@ const DEFAULT_SCRUB_MB_S: u32 = 4;
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 /// Twice what a follower needs at 40,000 records per second.
 const DEFAULT_READ_KEY_MBIT_S: u32 = 500;
+const DEFAULT_READ_LEASE_S: u32 = 60;
 
 /// One validator's local settings. Every key is optional, and an unknown key is an error.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,10 @@ pub struct NodeConfig {
     /// The rate at which all auditors and member systems together may read, in Mbit/s. The default
     /// is half of `uplink_mbit_s`, which leaves the other half to consensus.
     pub read_total_mbit_s: Option<NonZeroU32>,
+    /// How long it serves entries after a quorum last confirmed its ledger, in seconds. The default is
+    /// 60. With 0 there is no limit, which keeps reads available in an outage. That is off by default
+    /// because a server that is cut off then serves revoked keys (`journal/linearizable-reads.md`).
+    pub read_lease_s: Option<u32>,
     /// Added to the clock for the timestamps of blocks, in seconds. It restarts a ledger time that is
     /// too far ahead to wait for. It is off by default because it makes every later timestamp wrong
     /// by as much (`journal/ledger-time.md`).
@@ -50,6 +55,8 @@ pub struct ReadLimits {
     pub key_mbit_s: u32,
     /// For all bulk reads together.
     pub total_mbit_s: u32,
+    /// How long entries are served after a quorum has confirmed the ledger. `None` is forever.
+    pub lease_duration: Option<Duration>,
 }
 
 impl NodeConfig {
@@ -59,7 +66,9 @@ impl NodeConfig {
 
     pub(crate) fn get_read_limits(&self) -> ReadLimits {
         let half_uplink_mbit_s = self.get_uplink_mbit_s().get().div_ceil(2);
+        let lease_s = NonZeroU32::new(self.read_lease_s.unwrap_or(DEFAULT_READ_LEASE_S));
         ReadLimits {
+            lease_duration: lease_s.map(|it| Duration::from_secs(it.get().into())),
             key_mbit_s: self.read_key_mbit_s.map_or(DEFAULT_READ_KEY_MBIT_S, NonZeroU32::get),
             total_mbit_s: self.read_total_mbit_s.map_or(half_uplink_mbit_s, NonZeroU32::get),
         }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use kiravale_consensus::{Event, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::status::{BlockerReason, CatchUpProgress};
-use kiravale_types::{Height, Request, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
@@ -29,22 +29,10 @@ pub struct CoreHandle {
     is_version_refused: Arc<AtomicBool>,
     /// Whether f + 1 validators refuse the access token of this follower.
     pub(crate) is_key_refused: watch::Sender<bool>,
-    polled_heights: Arc<Mutex<Option<PolledHeights>>>,
     /// The peers whose API did not answer the last attempt of a challenge.
     unreachable_peers: Arc<Mutex<ValidatorSet>>,
     /// The validators that uncommitted evidence in the synced vote log accuses.
     pub(crate) durably_accused: Arc<Mutex<ValidatorSet>>,
-}
-
-/// The heights that the validators have reported to a follower.
-struct PolledHeights {
-    heights: Vec<Height>,
-    received_at: Instant,
-}
-
-impl PolledHeights {
-    /// It exceeds the interval of the polls plus a long round trip.
-    const MAX_AGE: Duration = Duration::from_secs(2);
 }
 
 /// An event that waits for the core.
@@ -90,7 +78,6 @@ impl CoreHandle {
             has_inapplicable_block: Arc::default(),
             is_version_refused: Arc::default(),
             is_key_refused: watch::Sender::default(),
-            polled_heights: Arc::default(),
             unreachable_peers: Arc::default(),
             durably_accused: Arc::default(),
             status_signal: Arc::default(),
@@ -137,18 +124,6 @@ impl CoreHandle {
     /// Reports that `peer` served `positions` correctly, or failed to (T4).
     pub fn report_challenge(&self, peer: ValidatorIndex, positions: Range<u64>, is_passed: bool) {
         self.push_event(Event::ChallengeFinished { peer, range: positions.into(), is_passed });
-    }
-
-    /// Stores the heights of the validators that answer a follower's polls.
-    pub(crate) fn set_polled_heights(&self, heights: Vec<Height>) {
-        *self.polled_heights.lock() = Some(PolledHeights { heights, received_at: Instant::now() });
-    }
-
-    /// Returns the argument of a recent [`CoreHandle::set_polled_heights`], or else no height.
-    pub(crate) fn get_polled_heights(&self) -> Vec<Height> {
-        let polled = self.polled_heights.lock();
-        let recent = polled.as_ref().filter(|it| it.received_at.elapsed() < PolledHeights::MAX_AGE);
-        recent.map_or(Vec::new(), |it| it.heights.clone())
     }
 
     /// Returns the last published status.

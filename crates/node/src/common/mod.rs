@@ -13,4 +13,5 @@ pub mod metrics;
 pub mod process_limits;
 pub mod progress;
 pub mod queue;
+pub mod quorum_client;
 pub mod verification;

@@ -44,7 +44,12 @@ pub(crate) async fn challenge_peers(
     let mut peers: Vec<_> = consortium.get_committee().iter_validators().collect();
     peers.retain(|&peer| peer != own_index);
     let read_observer = Some(Arc::new(EvidenceForwarder(core.clone())) as _);
-    let config = ClientConfig { submits_evidence: false, read_observer, ..ClientConfig::default() };
+    let config = ClientConfig {
+        submits_evidence: false,
+        allow_stale: true,
+        read_observer,
+        ..ClientConfig::default()
+    };
     let challenger = match Client::new(consortium, Arc::new(key), config) {
         Ok(client) => Challenger { client, core },
         Err(error) => return tracing::error!(%error, "cannot challenge peers"),

@@ -44,7 +44,8 @@ impl Governance for GovernanceService {
         call: Request<v1::GetMemberProofRequest>,
     ) -> Result<Response<v1::MemberProof>> {
         let key = PublicKey(decode_array("key", &call.get_ref().key)?);
-        let proof = self.0.get_member_proof(get_caller(&call)?, key).await?;
+        let proof =
+            self.0.get_member_proof(get_caller(&call)?, key, call.get_ref().allow_stale).await?;
         let entries = proof.iter().map(|certificate| encode(certificate).into());
         Ok(Response::new(v1::MemberProof { entries: entries.collect() }))
     }
@@ -65,7 +66,6 @@ impl Governance for GovernanceService {
         let frame = match caller.role {
             Role::Auditor => {
                 self.0.check_started()?;
-                server.assume_head_read(caller.key);
                 self.0.serve_replica(caller, answer).await?
             }
             _ => answer.await?,

@@ -2,7 +2,6 @@
 
 mod encoder;
 mod governance;
-mod outdated_subscribers;
 mod retry;
 mod set_changes;
 mod standard_services;
@@ -10,11 +9,11 @@ mod submit_stream;
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use kiravale_proto::FLOW_CONTROL_HEADER;
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_server::Ledger};
-use kiravale_proto::{FLOW_CONTROL_HEADER, USER_AGENT_HEADER};
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{Digest, Position, PublicKey, RequestId, RequestKey, Timestamp};
 use tonic::{Code, Request, Response, Result, Status, Streaming};
@@ -67,9 +66,7 @@ impl Ledger for GrpcService {
             session.enable_credit();
             encoder.enable_path_sharing();
         }
-        let is_first_sdk = !negotiates_credit(call.metadata().as_ref())
-            && !call.metadata().contains_key(USER_AGENT_HEADER);
-        let responses = serve_submit_stream(session, encoder, call.into_inner(), is_first_sdk);
+        let responses = serve_submit_stream(session, encoder, call.into_inner());
         Ok(Response::new(attach_set_changes(&self.0, responses, |it| &mut it.set_changes)))
     }
 
@@ -80,6 +77,7 @@ impl Ledger for GrpcService {
         let message = call.get_ref();
         let key = decode_request_key(&message.client, &message.request_id)?;
         let read = decode_read_call(&call, &message.recent_head)?;
+        let read = ReadCall { allow_stale: message.allow_stale, ..read };
         let lookup = self.0.get_outcome(read, key, message.expires_at_ms.map(Timestamp)).await?;
         Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
@@ -100,19 +98,12 @@ impl Ledger for GrpcService {
         Ok(Response::new(v1::FindRequestsResponse { expires_at_ms, after }))
     }
 
-    async fn find_rows(
-        &self,
-        call: Request<v1::FindRowsRequest>,
-    ) -> Result<Response<v1::FindRowsResponse>> {
-        let read = decode_read_call(&call, &[])?;
-        Ok(Response::new(self.0.find_rows(read, call.into_inner()).await?))
-    }
-
     async fn get_entry(
         &self,
         call: Request<v1::GetEntryRequest>,
     ) -> Result<Response<v1::LookupResponse>> {
         let read = decode_read_call(&call, &call.get_ref().recent_head)?;
+        let read = ReadCall { allow_stale: call.get_ref().allow_stale, ..read };
         let lookup = self.0.get_entry(read, Position(call.get_ref().position)).await?;
         Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
@@ -121,8 +112,9 @@ impl Ledger for GrpcService {
         &self,
         call: Request<v1::ReadRangeRequest>,
     ) -> Result<Response<v1::EntryRange>> {
-        let v1::ReadRangeRequest { start_position, max_count, recent_head } = call.get_ref();
-        let read = decode_read_call(&call, recent_head)?;
+        let v1::ReadRangeRequest { start_position, max_count, recent_head, allow_stale } =
+            call.get_ref();
+        let read = ReadCall { allow_stale: *allow_stale, ..decode_read_call(&call, recent_head)? };
         let range = self.0.read_range(read, Position(*start_position), (*max_count).into()).await?;
         Ok(Response::new(ResponseEncoder::default().encode_range(&range)))
     }
@@ -133,6 +125,7 @@ impl Ledger for GrpcService {
     ) -> Result<Response<v1::Timeline>> {
         let read = decode_read_call(&call, &call.get_ref().recent_head)?;
         let message = call.into_inner();
+        let read = ReadCall { allow_stale: message.allow_stale, ..read };
         let query = TimelineQuery {
             query: match message.query.ok_or_else(|| build_argument_status("`query` is missing"))? {
                 Query::TradeId(trade_id) => SearchQuery::Trade(trade_id),
@@ -166,13 +159,7 @@ impl Ledger for GrpcService {
         if let Some(filter) = &call.get_ref().filter {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
-        let mut ranges = ranges.err_into().boxed();
-        if outdated_subscribers::is_outdated_subscription(&call) {
-            let (handlers, filter) = (self.0.clone(), Arc::new(encoder.filter.clone()));
-            ranges = outdated_subscribers::end_before_missed_record(handlers, read, filter, ranges)
-                .boxed();
-        }
-        let ranges = ranges.map_ok(move |range| encoder.encode_range(&range));
+        let ranges = ranges.err_into().map_ok(move |range| encoder.encode_range(&range));
         Ok(Response::new(attach_set_changes(&self.0, ranges, |it| &mut it.set_changes)))
     }
 
@@ -244,9 +231,7 @@ impl From<EvidenceRefusal> for Status {
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::QueryTooLarge
-            | ReadError::TooManyIds { .. }
-            | ReadError::TradeIdTooLong(_) => build_argument_status(error),
+            ReadError::QueryTooLarge | ReadError::TooManyIds(_) => build_argument_status(error),
             ReadError::Revoked(_) => Self::unauthenticated(error.to_string()),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),
             _ => build_retry_status(Code::Unavailable, error),
@@ -268,7 +253,7 @@ fn decode_read_call<T>(call: &Request<T>, recent_head: &[u8]) -> Result<ReadCall
         [] => Digest::ZERO,
         bytes => Digest(decode_array("recent_head", bytes)?),
     };
-    Ok(ReadCall { caller: get_caller(call)?, recent_head })
+    Ok(ReadCall { caller: get_caller(call)?, recent_head, allow_stale: false })
 }
 
 fn decode_request_key(client: &[u8], request_id: &[u8]) -> Result<RequestKey> {

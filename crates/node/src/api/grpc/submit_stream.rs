@@ -4,12 +4,12 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use kiravale_flow::Demand;
 use kiravale_proto::v1;
-use kiravale_types::{RequestError, Signature};
+use kiravale_types::Signature;
 use tonic::{Result, Status, Streaming};
 
 use super::encoder::{ResponseEncoder, encode_credit};
 use super::{decode_array, decode_request_key};
-use crate::api::session::{Notice, Outcome, Rejection, Session};
+use crate::api::session::{Notice, Session};
 
 /// Requests are read only while responses are, so a caller that does not read stops being served.
 struct SubmitStream {
@@ -19,18 +19,14 @@ struct SubmitStream {
     error: Option<Status>,
     session: Session,
     encoder: ResponseEncoder,
-    /// Whether the caller is an SDK of release 0.1.0.
-    is_first_sdk: bool,
 }
 
 pub(super) fn serve_submit_stream(
     session: Session,
     encoder: ResponseEncoder,
     requests: Streaming<v1::SubmitRequest>,
-    is_first_sdk: bool,
 ) -> BoxStream<'static, Result<v1::SubmitResponse>> {
-    let state =
-        SubmitStream { session, requests: Some(requests), error: None, encoder, is_first_sdk };
+    let state = SubmitStream { session, requests: Some(requests), error: None, encoder };
     // The state is boxed because each step moves it.
     let responses = stream::unfold(Box::new(state), |mut state| async move {
         Some((state.produce_response().await?, state))
@@ -46,13 +42,6 @@ impl SubmitStream {
             };
             let is_decision = matches!(notice, Notice::Decided(_));
             let mut response = match self.session.build_outcome(notice).await {
-                Some((_, outcome))
-                    if self.is_first_sdk
-                        && let Some(status) = build_upgrade_status(&outcome) =>
-                {
-                    (self.requests, self.error) = (None, Some(status));
-                    continue;
-                }
                 Some((tag, outcome)) => self.encoder.encode_outcome(tag, outcome),
                 // The request is queued again. Clients take a credit for each of many for a flood.
                 None if is_decision => continue,
@@ -97,23 +86,4 @@ impl SubmitStream {
         }
         Ok(())
     }
-}
-
-/// An SDK of release 0.1.0 takes some outcomes for lies, and would resend their requests until they
-/// expire. Returns for those the only error that it reports to its caller.
-fn build_upgrade_status(outcome: &Outcome) -> Option<Status> {
-    let cause = match outcome {
-        Outcome::Recorded { submitted, certificate }
-            if submitted.get_client() != certificate.entry.request.get_client() =>
-        {
-            let (id, position) = (submitted.get_key().request_id, certificate.entry.position);
-            format!("another key of the member has recorded request id {id} at position {position}")
-        }
-        Outcome::Rejected(Rejection::Invalid(error @ RequestError::TradeId(_))) => {
-            error.to_string()
-        }
-        _ => return None,
-    };
-    let advice = "to get this as the outcome of one request, upgrade the SDK or send user-agent";
-    Some(Status::unauthenticated(format!("{cause}; {advice}")))
 }

@@ -32,6 +32,8 @@ pub(super) enum CertificateVersion {
 pub(super) struct CertificateParameters {
     #[serde(default)]
     pub version: CertificateVersion,
+    #[serde(default)]
+    pub allow_stale: bool,
 }
 
 impl CertificateVersion {
@@ -52,9 +54,10 @@ pub(super) async fn get_member_proof(
     State(handlers): HandlersState,
     Extension(caller): Extension<Caller>,
     key: Result<Path<PublicKey>, PathRejection>,
+    parameters: Result<Query<CertificateParameters>, QueryRejection>,
 ) -> Result<Json<Value>, HttpError> {
     let Path(key) = key?;
-    let proof = handlers.get_member_proof(caller, key).await?;
+    let proof = handlers.get_member_proof(caller, key, parameters?.allow_stale).await?;
     Ok(Json(json!({ "member": handlers.find_member(&key), "member_proof": proof })))
 }
 

@@ -45,7 +45,6 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route(BATCHES_PATH, post(submission::submit_batch))
         .route("/v1/requests/{client}/{request_id}", get(reads::get_outcome))
         .route("/v1/lookups", post(reads::find_requests))
-        .route("/v1/row-lookups", post(reads::find_rows))
         .route("/v1/entries", get(reads::read_range))
         .route("/v1/entries/{position}", get(reads::get_entry))
         .route("/v1/follow", get(reads::follow_ledger))

@@ -15,7 +15,7 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::ValidatorStatus;
-use kiravale_proto::{PayloadFilter, v1};
+use kiravale_proto::PayloadFilter;
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{
     CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestId,
@@ -41,6 +41,8 @@ pub(super) struct OutcomeParameters {
     expires_at_ms: Option<Timestamp>,
     #[serde(default)]
     version: CertificateVersion,
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(Deserialize)]
@@ -48,6 +50,8 @@ pub(super) struct OutcomeParameters {
 pub(super) struct RangeParameters {
     start_position: Position,
     max_count: u32,
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(Deserialize)]
@@ -69,21 +73,14 @@ pub(super) struct TimelineParameters {
     #[serde(default)]
     start_position: Position,
     end_position: Option<Position>,
+    #[serde(default)]
+    allow_stale: bool,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct LookupBody {
     request_ids: Vec<RequestId>,
-    end_position: Position,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct RowLookupBody {
-    trade_ids: Vec<String>,
-    #[serde(default)]
-    start_position: Position,
     end_position: Position,
 }
 
@@ -136,7 +133,8 @@ pub(super) async fn get_outcome(
     key: Result<Path<RequestKey>, PathRejection>,
     parameters: Result<Query<OutcomeParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let OutcomeParameters { expires_at_ms, version } = parameters?.0;
+    let OutcomeParameters { expires_at_ms, version, allow_stale } = parameters?.0;
+    let call = ReadCall { allow_stale, ..call };
     let lookup = handlers.get_outcome(call, key?.0, expires_at_ms).await?;
     build_lookup_response(&handlers, call, lookup, version).await
 }
@@ -151,39 +149,16 @@ pub(super) async fn find_requests(
     Ok(Json(json!({ "expires_at": expires_at, "after": after })))
 }
 
-pub(super) async fn find_rows(
-    State(handlers): HandlersState,
-    call: ReadCall,
-    JsonBody(body): JsonBody<RowLookupBody>,
-) -> Result<Json<Value>, HttpError> {
-    let (start_position, end_position) = (body.start_position.0, body.end_position.0);
-    let query = v1::FindRowsRequest { trade_ids: body.trade_ids, start_position, end_position };
-    let page = handlers.find_rows(call, query).await?;
-    let decode_id = |bytes: &[u8]| bytes.try_into().ok().map(RequestId);
-    let rows = Vec::from_iter(page.rows.iter().map(|row| {
-        json!({
-            "position": Position(row.position),
-            "request_id": decode_id(&row.request_id),
-            "expires_at": Timestamp(row.expires_at_ms),
-            "after": decode_id(&row.after),
-            "exact_id": decode_id(&row.exact_id),
-            "text_id": decode_id(&row.text_id),
-        })
-    }));
-    let next_position = Position(page.next_position);
-    Ok(Json(
-        json!({ "rows": rows, "trade_count": page.trade_count, "next_position": next_position }),
-    ))
-}
-
 pub(super) async fn get_entry(
     State(handlers): HandlersState,
     call: ReadCall,
     position: Result<Path<u64>, PathRejection>,
     parameters: Result<Query<CertificateParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
+    let CertificateParameters { version, allow_stale } = parameters?.0;
+    let call = ReadCall { allow_stale, ..call };
     let lookup = handlers.get_entry(call, Position(position?.0)).await?;
-    build_lookup_response(&handlers, call, lookup, parameters?.version).await
+    build_lookup_response(&handlers, call, lookup, version).await
 }
 
 pub(super) async fn read_range(
@@ -191,7 +166,8 @@ pub(super) async fn read_range(
     call: ReadCall,
     parameters: Result<Query<RangeParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let RangeParameters { start_position, max_count } = parameters?.0;
+    let RangeParameters { start_position, max_count, allow_stale } = parameters?.0;
+    let call = ReadCall { allow_stale, ..call };
     let range = handlers.read_range(call, start_position, max_count.into()).await?;
     Ok(build_large_response(RangeJson::new(&handlers, range, &PayloadFilter::default())).await)
 }
@@ -201,8 +177,14 @@ pub(super) async fn get_timeline(
     call: ReadCall,
     parameters: Result<Query<TimelineParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let TimelineParameters { trade_id, governance, start_position: start, end_position: end } =
-        parameters?.0;
+    let TimelineParameters {
+        trade_id,
+        governance,
+        start_position: start,
+        end_position: end,
+        allow_stale,
+    } = parameters?.0;
+    let call = ReadCall { allow_stale, ..call };
     let query = match (trade_id, governance) {
         (Some(trade_id), false) => SearchQuery::Trade(trade_id),
         (None, true) => SearchQuery::Governance,
@@ -316,7 +298,7 @@ impl<S: Sync> FromRequestParts<S> for ReadCall {
                 HttpError::new(StatusCode::BAD_REQUEST, format!("{RECENT_HEAD_HEADER}: {error}"))
             })?,
         };
-        Ok(Self { caller, recent_head })
+        Ok(Self { caller, recent_head, allow_stale: false })
     }
 }
 

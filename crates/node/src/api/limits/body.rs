@@ -1,7 +1,7 @@
 //! The bodies of a call, which report their buffered bytes and their waits to its connection.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
@@ -9,15 +9,15 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame};
 use kiravale_flow::Read;
 use kiravale_types::MemberId;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::{CallState, Connection, LimitError};
+use super::connection::CallUsage;
+use super::{Caller, Connection, LimitError};
 use crate::api::listener::MAX_MESSAGE_BYTES;
 use crate::api::uploads::{UploadPermit, Uploads};
 
-/// About the task and the initial buffers of a call.
-const CALL_OVERHEAD_BYTES: usize = 16 << 10;
 /// What an HTTP/2 client may send before it has the server's settings.
 const DEFAULT_WINDOW_BYTES: usize = 65_535;
 /// A gRPC message starts with a flag and its length as a big-endian `u32`.
@@ -68,26 +68,58 @@ struct UnsentData {
     allocated_bytes: usize,
 }
 
+/// Charges a call for memory that is kept alive for it, until this or the call is dropped.
+pub(in crate::api) struct RetainedBytes {
+    call: Weak<Call>,
+    byte_count: usize,
+}
+
 impl Call {
-    pub fn open(connection: Arc<Connection>) -> Arc<Self> {
-        let index = connection.update_state(|state| {
-            state.request_bytes += CALL_OVERHEAD_BYTES;
-            state.calls.insert(CallState::default())
-        });
-        Arc::new(Self { connection, index })
+    /// An eviction of `caller` notifies `cancellation`, or without one closes `connection`.
+    pub fn open(
+        connection: Arc<Connection>,
+        caller: Caller,
+        cancellation: Option<Arc<Notify>>,
+    ) -> Result<Arc<Self>, LimitError> {
+        let owner = connection.admit_caller(caller)?;
+        let index = connection.insert_call(Some((owner, caller.role)), cancellation);
+        Ok(Arc::new(Self { connection, index }))
     }
 
-    pub fn get_connection(&self) -> &Arc<Connection> {
-        &self.connection
+    /// Opens a call without a valid token.
+    pub fn open_anonymous(
+        connection: Arc<Connection>,
+        cancellation: Option<Arc<Notify>>,
+    ) -> Arc<Self> {
+        let index = connection.insert_call(None, cancellation);
+        Arc::new(Self { connection, index })
     }
 
     /// Reserves input until the call ends, because its handler keeps the decoded arguments.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<(), LimitError> {
-        self.connection.update_state(|state| {
-            state.reserve_request_bytes(byte_count)?;
-            state.calls[self.index].reserved_bytes += byte_count;
-            Ok(())
-        })
+        self.connection.reserve_bytes(self.index, byte_count)
+    }
+
+    pub fn retain_bytes(self: Arc<Self>, byte_count: usize) -> RetainedBytes {
+        self.update_usage(|usage| usage.request_bytes += byte_count);
+        RetainedBytes { call: Arc::downgrade(&self), byte_count }
+    }
+
+    /// Charges the call for the input that arrives from now on. It fails if its owner is at its limit.
+    pub fn pause_input(&self) -> Result<(), LimitError> {
+        self.reserve_bytes(0).map(|()| self.update_usage(|usage| usage.is_paused = true))
+    }
+
+    pub(super) fn start_discarding(&self) {
+        self.update_usage(|usage| usage.is_discarding = true);
+    }
+
+    pub(super) fn record_consumed_input(&self, byte_count: usize) {
+        self.connection.record_consumed_input(byte_count);
+    }
+
+    fn update_usage(&self, update: impl FnOnce(&mut CallUsage)) {
+        self.connection.update_call(self.index, update);
     }
 
     /// Reserves the declared length of `inner` at once, so that a refusal precedes the upload. An
@@ -120,30 +152,30 @@ impl Call {
         self: Arc<Self>,
         body: tonic::body::Body,
     ) -> impl Body<Data = impl Buf + Default + Send, Error = Status> + Send {
-        self.connection.update_state(|state| state.calls[self.index].has_response = true);
+        self.update_usage(|usage| usage.has_response = true);
         body.map_frame(move |frame| frame.map_data(|bytes| UnsentData::new(bytes, self.clone())))
     }
 
     /// Replaces `old_bytes` of the unsent response by `new_bytes`.
     fn update_response(&self, old_bytes: usize, new_bytes: usize) {
-        self.connection.update_state(|state| {
-            let call = &mut state.calls[self.index];
-            state.unsent_bytes = state.unsent_bytes - old_bytes + new_bytes;
-            call.unsent_bytes = call.unsent_bytes - old_bytes + new_bytes;
-            call.response_waits_since = (call.unsent_bytes > 0).then(Instant::now);
+        self.update_usage(|usage| {
+            usage.unsent_bytes = usage.unsent_bytes - old_bytes + new_bytes;
+            usage.response_waits_since = (usage.unsent_bytes > 0).then(Instant::now);
         });
     }
 }
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.connection.update_state(|state| {
-            let call = state.calls.remove(self.index);
-            state.request_bytes -= CALL_OVERHEAD_BYTES + call.reserved_bytes;
-            if state.role.is_some() {
-                state.active_at = Instant::now();
-            }
-        });
+        self.connection.remove_call(self.index);
+    }
+}
+
+impl Drop for RetainedBytes {
+    fn drop(&mut self) {
+        if let Some(call) = self.call.upgrade() {
+            call.update_usage(|usage| usage.request_bytes -= self.byte_count);
+        }
     }
 }
 
@@ -159,10 +191,10 @@ impl RequestBody {
     }
 
     fn record_progress(&self, read_bytes: usize, has_ended_message: bool) {
-        self.call.connection.update_state(|state| {
-            state.unread_bytes = state.unread_bytes.saturating_sub(read_bytes);
-            state.calls[self.call.index].upload_waits_since.take_if(|_| has_ended_message);
-        });
+        self.call.record_consumed_input(read_bytes);
+        if has_ended_message {
+            self.call.update_usage(|usage| usage.upload_waits_since = None);
+        }
     }
 
     /// Returns the next data that has its permit.
@@ -196,12 +228,8 @@ impl RequestBody {
             let Some(permit) = uploads.request_permit(*member, read)? else {
                 return Poll::Ready(Ok(Some(data)));
             };
-            let is_first_pause = self.call.connection.update_state(|state| {
-                state.paused_call_count += 1;
-                state.calls[self.call.index].upload_waits_since = None;
-                !std::mem::replace(&mut state.has_paused, true)
-            });
-            if is_first_pause {
+            self.call.update_usage(|it| (it.is_paused, it.upload_waits_since) = (true, None));
+            if !std::mem::replace(&mut self.call.connection.state.lock().has_paused, true) {
                 uploads.record_unpaced_input(data.message_bytes.min(DEFAULT_WINDOW_BYTES));
             }
             self.paused_data = Some((permit, data));
@@ -210,16 +238,15 @@ impl RequestBody {
 
     fn take_paused_data(&mut self) -> Option<ScannedData> {
         let (_, data) = self.paused_data.take()?;
-        self.call.connection.update_state(|state| state.paused_call_count -= 1);
+        self.call.update_usage(|usage| usage.is_paused = false);
         Some(data)
     }
 
     /// Only a stream responds before its request has ended, and it may be idle between messages.
     fn record_wait(&self) {
-        self.call.connection.update_state(|state| {
-            let call = &mut state.calls[self.call.index];
-            if !call.has_response || !self.framing.is_between_messages() {
-                call.upload_waits_since.get_or_insert_with(Instant::now);
+        self.call.update_usage(|usage| {
+            if !usage.has_response || !self.framing.is_between_messages() {
+                usage.upload_waits_since.get_or_insert_with(Instant::now);
             }
         });
     }

@@ -1,19 +1,25 @@
-//! What connections may hold: slots, buffered bytes and time.
+//! What callers may hold: connection slots, buffered bytes and time.
 //!
-//! A connection belongs to its IP address until it shows a valid token, and then to that key. These
-//! owners form groups: all keys of one member, each other key, and all addresses.
+//! A proxy sends the calls of many keys over one connection. So each call is charged to its own key
+//! or, without a valid token, to its IP address. A connection's slot is charged to the address, and
+//! then to a key, until another key calls while that one has no open call. These owners form groups:
+//! all keys of one member, each other key, and all addresses.
 //!
 //! | Event | Reaction |
 //! |---|---|
 //! | The slots are taken | In the group with the most connections, the owner with the most loses its longest idle one |
 //! | An owner's buffers exceed its limit | Its new calls are refused with a retry hint |
-//! | They exceed it by half | It loses its largest connection |
-//! | All buffers exceed the total | In the largest group, the largest owner loses its largest connection |
-//! | An upload or a response stalls, or no call is open for long | The connection is closed |
+//! | They exceed it by half | It is evicted from the connection where it holds the most |
+//! | All buffers exceed the total | The same for the largest owner of the largest group |
+//! | An upload or a response stalls, or a key is revoked | Its owner is evicted |
+//! | No call is open for long | The connection is closed |
 //!
+//! An eviction closes the connection or, while other keys have calls on it, cancels the owner's calls.
 //! So a member displaces only itself, or one that holds more. Validators take no slots.
 
 mod body;
+mod connection;
+mod discarded_body;
 #[cfg(test)]
 mod tests;
 
@@ -25,15 +31,15 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kiravale_network::socket::MAX_ROUND_TRIP;
-use kiravale_proto::CONNECTION_WINDOW_BYTES;
 use kiravale_types::{PublicKey, Role, ValidatorIndex};
 use parking_lot::Mutex;
 use slab::Slab;
-use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-pub(super) use self::body::Call;
+pub(super) use self::body::{Call, RetainedBytes};
+pub(super) use self::connection::Connection;
+use self::connection::ConnectionState;
+pub(super) use self::discarded_body::discard_unread_rest;
 use super::authentication::Caller;
 use crate::common::process_limits::get_open_file_limit;
 
@@ -41,7 +47,8 @@ use crate::common::process_limits::get_open_file_limit;
 const MAX_AUTHENTICATED_COUNT: usize = 8192;
 /// All member systems can connect at once.
 pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 2048;
-/// The most connections that one key may hold. A further one replaces one without a call, or is refused.
+/// The most connections that one key may open. A further one replaces one on which the key has no
+/// call, or is refused.
 pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
 pub(super) const MAX_KEY_BYTES: usize = 64 << 20;
 /// Without a token there are only health checks and the OpenAPI document.
@@ -65,18 +72,6 @@ pub(super) struct ConnectionTable {
 
 /// Keeps a connection in its table.
 pub(super) struct Registration(pub Arc<Connection>);
-
-/// Charges a connection for memory that is kept alive for it, until this is dropped.
-pub(super) struct RetainedBytes {
-    connection: Arc<Connection>,
-    byte_count: usize,
-}
-
-pub(super) struct Connection {
-    table: Arc<ConnectionTable>,
-    state: Mutex<ConnectionState>,
-    close_notify: Notify,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum LimitError {
@@ -129,77 +124,24 @@ struct Usage {
     byte_count: AtomicUsize,
 }
 
-struct ConnectionState {
-    owner: Arc<Owner>,
-    /// Its pool and its index there, or `None` once it is closed.
-    slot: Option<(Pool, usize)>,
-    /// The role of its first caller.
-    role: Option<Role>,
-    calls: Slab<CallState>,
-    /// The start of its current step of set-up, or with a token the end of its last call.
-    active_at: Instant,
-    is_in_handshake: bool,
-    /// The bytes of all calls, without `unsent_bytes`.
-    request_bytes: usize,
-    unsent_bytes: usize,
-    /// The input that no call has read since a response or an upload started to wait. Such a call
-    /// stops reading, and HTTP/2 then buffers its input.
-    unread_bytes: usize,
-    /// The calls that wait for an upload permit.
-    paused_call_count: usize,
-    /// Whether any call has waited for one.
-    has_paused: bool,
-}
-
-#[derive(Default)]
-struct CallState {
-    /// Since when the handler waits for the rest of a message.
-    upload_waits_since: Option<Instant>,
-    /// The last progress of the response, while `unsent_bytes` is positive.
-    response_waits_since: Option<Instant>,
-    unsent_bytes: usize,
-    reserved_bytes: usize,
-    has_response: bool,
-}
-
 impl ConnectionTable {
     pub fn add_connection(self: &Arc<Self>, address: IpAddr) -> Registration {
         let mut table = self.state.lock();
-        let state = ConnectionState {
-            owner: table.acquire_owner(OwnerId::Address(address), GroupId::Addresses),
-            slot: None,
-            role: None,
-            calls: Slab::new(),
-            active_at: Instant::now(),
-            is_in_handshake: false,
-            request_bytes: 0,
-            unsent_bytes: 0,
-            unread_bytes: 0,
-            paused_call_count: 0,
-            has_paused: false,
-        };
-        let (state, close_notify) = (Mutex::new(state), Notify::new());
-        let connection = Arc::new(Connection { table: self.clone(), state, close_notify });
-        table.assign_slot(&connection, Pool::Unauthenticated);
+        let owner = table.get_owner(OwnerId::Address(address), GroupId::Addresses);
+        let connection = Arc::new(Connection::new(self.clone(), owner));
+        table.assign_slot(&connection);
         Registration(connection)
     }
 
-    /// Closes the connections that time out. The future never completes.
+    /// Ends the connections and calls that time out. The future never completes.
     pub async fn enforce_timeouts(&self) {
         loop {
             sleep(TIMEOUT_CHECK_INTERVAL).await;
-            let (mut table, now) = (self.state.lock(), Instant::now());
-            let find_timeout = |it: &Arc<Connection>| {
-                it.state.lock().find_expired_timeout(now).map(|cause| (it.clone(), cause))
-            };
-            let expired: Vec<_> = table.iter_connections().filter_map(find_timeout).collect();
-            for (connection, cause) in expired {
-                table.close_connection(&connection, cause);
-            }
+            self.state.lock().handle_timeouts(Instant::now());
         }
     }
 
-    /// Closes connections until `owner` and the total are within their hard limits.
+    /// Evicts owners until `owner` and the total are within their hard limits.
     fn enforce_byte_limits(&self, owner: &Owner) {
         loop {
             let is_owner_over_limit =
@@ -207,18 +149,19 @@ impl ConnectionTable {
             if !is_owner_over_limit && self.total_bytes.load(Relaxed) <= MAX_TOTAL_BYTES {
                 return;
             }
+            let compute_rank = |it: &Owner| {
+                let byte_counts = it.list_usages().map(|it| it.byte_count.load(Relaxed));
+                (is_owner_over_limit && it.id == owner.id, byte_counts)
+            };
             let mut table = self.state.lock();
-            let largest = table.iter_connections().max_by_key(|connection| {
+            let candidates = table.iter_connections().filter_map(|connection| {
                 let state = connection.state.lock();
-                let byte_counts = state.owner.list_usages().map(|it| it.byte_count.load(Relaxed));
-                (
-                    is_owner_over_limit && state.owner.id == owner.id,
-                    byte_counts,
-                    state.count_bytes(),
-                )
+                let largest = &state.iter_calls().max_by_key(|it| compute_rank(&it.owner))?.owner;
+                let rank = (compute_rank(largest), state.count_bytes(largest.id));
+                Some((rank, connection.clone(), largest.id))
             });
-            let Some(connection) = largest.cloned() else { return };
-            table.close_connection(&connection, "its buffers exceed the limit");
+            let Some((_, connection, id)) = candidates.max_by_key(|it| it.0) else { return };
+            table.evict_owner(&connection, id, "its buffers exceed the limit");
         }
     }
 }
@@ -228,26 +171,47 @@ impl TableState {
         self.pools.iter().flatten().map(|(_, connection)| connection)
     }
 
-    fn find_longest_idle(&self, owner: OwnerId) -> Option<Arc<Connection>> {
-        let idle = self.iter_connections().filter_map(|connection| {
-            let state = connection.state.lock();
-            (state.owner.id == owner && state.calls.is_empty())
-                .then_some((state.active_at, connection))
-        });
-        idle.min_by_key(|(active_at, _)| *active_at).map(|(_, connection)| connection.clone())
-    }
-
-    fn acquire_owner(&mut self, id: OwnerId, group: GroupId) -> Arc<Owner> {
+    fn get_owner(&mut self, id: OwnerId, group: GroupId) -> Arc<Owner> {
         let group_usage = self.groups.entry(group).or_default().clone();
         let create_owner = || Arc::new(Owner { id, usage: Usage::default(), group_usage });
-        let owner = self.owners.entry(id).or_insert_with(create_owner);
-        for usage in owner.list_usages() {
-            usage.connection_count.fetch_add(1, Relaxed);
-        }
-        owner.clone()
+        self.owners.entry(id).or_insert_with(create_owner).clone()
     }
 
-    fn assign_slot(&mut self, connection: &Arc<Connection>, pool: Pool) {
+    fn handle_timeouts(&mut self, now: Instant) {
+        let find_timeout = |it: &Arc<Connection>| {
+            it.state.lock().find_expired_timeout(now).map(|expired| (it.clone(), expired))
+        };
+        let expired: Vec<_> = self.iter_connections().filter_map(find_timeout).collect();
+        for (connection, (id, cause)) in expired {
+            self.evict_owner(&connection, id, cause);
+        }
+        self.owners.retain(|_, owner| Arc::strong_count(owner) > 1);
+    }
+
+    /// Releases a slot of `id` on which it has no call: one that other keys use, or else the longest
+    /// idle one. Returns whether it had one.
+    fn release_unused_slot(&mut self, id: OwnerId) -> bool {
+        let unused = self.iter_connections().filter_map(|connection| {
+            let state = connection.state.lock();
+            let is_unused = state.owner.id == id && !state.has_call(id);
+            is_unused.then(|| ((state.calls.is_empty(), state.active_at), connection.clone()))
+        });
+        let Some((_, connection)) = unused.min_by_key(|it| it.0) else { return false };
+        self.evict_owner(&connection, id, "its key has opened another connection");
+        true
+    }
+
+    /// Charges a slot to the owner of `connection`, which has none.
+    fn assign_slot(&mut self, connection: &Arc<Connection>) {
+        let state = connection.state.lock();
+        let [_, count] =
+            state.owner.list_usages().map(|it| it.connection_count.fetch_add(1, Relaxed));
+        let pool = match state.role {
+            None => Pool::Unauthenticated,
+            Some(Role::Validator(_)) if count < MAX_KEY_CONNECTION_COUNT => Pool::Validators,
+            Some(_) => Pool::Authenticated,
+        };
+        drop(state);
         let connections = &self.pools[pool as usize];
         if connections.len() >= pool.get_capacity() {
             let evicted = connections.iter().map(|(_, it)| it).max_by_key(|connection| {
@@ -267,20 +231,45 @@ impl TableState {
         let Some((pool, index)) = state.slot.take() else { return false };
         self.pools[pool as usize].remove(index);
         for usage in state.owner.list_usages() {
-            usage.byte_count.fetch_sub(state.count_bytes(), Relaxed);
             usage.connection_count.fetch_sub(1, Relaxed);
         }
-        if state.owner.usage.connection_count.load(Relaxed) == 0 {
-            self.owners.remove(&state.owner.id);
-        }
         true
+    }
+
+    fn transfer_slot(&mut self, connection: &Arc<Connection>, owner: Arc<Owner>, role: Role) {
+        let mut state = connection.state.lock();
+        if self.release_slot(&mut state) {
+            (state.owner, state.role) = (owner, Some(role));
+            drop(state);
+            self.assign_slot(connection);
+        }
+    }
+
+    /// Ends the use of `connection` by the owner `id`, and no call of another key.
+    fn evict_owner(&mut self, connection: &Arc<Connection>, id: OwnerId, cause: &str) {
+        let mut state = connection.state.lock();
+        let other_key = state.iter_calls().find_map(|call| {
+            let is_multiplexed = call.cancellation.is_some();
+            Some((call.owner.clone(), call.role.filter(|_| is_multiplexed && call.owner.id != id)?))
+        });
+        let Some((owner, role)) = other_key else {
+            drop(state);
+            return self.close_connection(connection, cause);
+        };
+        tracing::debug!(owner = ?id, cause, "API calls cancelled");
+        state.cancel_calls(&connection.table, |it| it == id);
+        if state.owner.id == id {
+            drop(state);
+            self.transfer_slot(connection, owner, role);
+        }
     }
 
     fn close_connection(&mut self, connection: &Connection, cause: &str) {
         let mut state = connection.state.lock();
         if self.release_slot(&mut state) {
-            connection.table.total_bytes.fetch_sub(state.count_bytes(), Relaxed);
+            state.is_closed = true;
             connection.close_notify.notify_one();
+            state.cancel_calls(&connection.table, |_| true);
             tracing::debug!(owner = ?state.owner.id, cause, "API connection closed");
         }
     }
@@ -289,123 +278,6 @@ impl TableState {
 impl Drop for Registration {
     fn drop(&mut self) {
         self.0.table.state.lock().close_connection(&self.0, "it has ended");
-    }
-}
-
-impl Connection {
-    /// Waits until a limit requires the connection to end.
-    pub async fn wait_until_closed(&self) {
-        self.close_notify.notified().await;
-    }
-
-    /// Returns the role of the first caller.
-    pub fn get_role(&self) -> Option<Role> {
-        self.state.lock().role
-    }
-
-    /// Records the start or the end of the TLS handshake, which may take [`MAX_ROUND_TRIP`].
-    pub fn set_in_handshake(&self, is_in_handshake: bool) {
-        let mut state = self.state.lock();
-        (state.is_in_handshake, state.active_at) = (is_in_handshake, Instant::now());
-    }
-
-    /// Makes the key of `caller` the owner.
-    pub fn assign_caller(self: &Arc<Self>, caller: Caller) -> Result<(), LimitError> {
-        let (mut table, id) = (self.table.state.lock(), OwnerId::Key(caller.key));
-        let connection_count =
-            table.owners.get(&id).map(|it| it.usage.connection_count.load(Relaxed));
-        if connection_count >= Some(MAX_KEY_CONNECTION_COUNT) {
-            let idle = table.find_longest_idle(id).ok_or(LimitError::Connections(caller.key))?;
-            table.close_connection(&idle, "its key has opened another connection");
-        }
-        let mut state = self.state.lock();
-        if table.release_slot(&mut state) {
-            state.owner = table.acquire_owner(id, GroupId::from(caller));
-            state.role = Some(caller.role);
-            for usage in state.owner.list_usages() {
-                usage.byte_count.fetch_add(state.count_bytes(), Relaxed);
-            }
-            drop(state);
-            let is_validator = matches!(caller.role, Role::Validator(_));
-            table.assign_slot(
-                self,
-                if is_validator { Pool::Validators } else { Pool::Authenticated },
-            );
-        }
-        Ok(())
-    }
-
-    /// Records that `byte_count` bytes were read from the socket.
-    pub fn record_input(&self, byte_count: usize) {
-        self.update_state(|state| state.unread_bytes += byte_count);
-    }
-
-    pub fn retain_bytes(self: Arc<Self>, byte_count: usize) -> RetainedBytes {
-        self.update_state(|state| state.request_bytes += byte_count);
-        RetainedBytes { connection: self, byte_count }
-    }
-
-    /// Applies `update`, passes the change of the byte count on, and enforces its hard limits.
-    fn update_state<T>(&self, update: impl FnOnce(&mut ConnectionState) -> T) -> T {
-        let mut state = self.state.lock();
-        let old_bytes = state.count_bytes();
-        let result = update(&mut state);
-        let is_waiting = state.unsent_bytes > 0 || state.paused_call_count > 0;
-        let max_unread_bytes = if is_waiting { CONNECTION_WINDOW_BYTES } else { 0 };
-        state.unread_bytes = state.unread_bytes.min(max_unread_bytes as usize);
-        let new_bytes = state.count_bytes();
-        if state.slot.is_none() || new_bytes == old_bytes {
-            return result;
-        }
-        let change = new_bytes.wrapping_sub(old_bytes);
-        let owner = state.owner.clone();
-        for usage in owner.list_usages() {
-            usage.byte_count.fetch_add(change, Relaxed);
-        }
-        self.table.total_bytes.fetch_add(change, Relaxed);
-        drop(state);
-        if new_bytes > old_bytes {
-            self.table.enforce_byte_limits(&owner);
-        }
-        result
-    }
-}
-
-impl Drop for RetainedBytes {
-    fn drop(&mut self) {
-        self.connection.update_state(|state| state.request_bytes -= self.byte_count);
-    }
-}
-
-impl ConnectionState {
-    fn count_bytes(&self) -> usize {
-        self.request_bytes + self.unsent_bytes + self.unread_bytes
-    }
-
-    fn reserve_request_bytes(&mut self, byte_count: usize) -> Result<(), LimitError> {
-        let limit_bytes = self.owner.id.get_limit_bytes();
-        if self.owner.usage.byte_count.load(Relaxed) + byte_count > limit_bytes {
-            return Err(LimitError::Bytes(limit_bytes));
-        }
-        self.request_bytes += byte_count;
-        Ok(())
-    }
-
-    fn find_expired_timeout(&self, now: Instant) -> Option<&'static str> {
-        let is_stalled = |since: Option<Instant>| since.is_some_and(|it| now >= it + STALL_TIMEOUT);
-        let step_timeout =
-            if self.is_in_handshake { MAX_ROUND_TRIP } else { AUTHENTICATION_TIMEOUT };
-        if self.role.is_none() && now >= self.active_at + step_timeout {
-            Some("it has shown no valid token")
-        } else if self.calls.is_empty() && now >= self.active_at + IDLE_TIMEOUT {
-            Some("it is idle")
-        } else if self.calls.iter().any(|(_, call)| is_stalled(call.upload_waits_since)) {
-            Some("an upload has stalled")
-        } else if self.calls.iter().any(|(_, call)| is_stalled(call.response_waits_since)) {
-            Some("a response is not read")
-        } else {
-            None
-        }
     }
 }
 

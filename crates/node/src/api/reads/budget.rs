@@ -312,7 +312,7 @@ mod tests {
 
     /// 10 MB/s for a key, and 15 MB/s in total.
     fn create_budget() -> ReadBudget {
-        ReadBudget::new(ReadLimits { key_mbit_s: 80, total_mbit_s: 120 })
+        ReadBudget::new(ReadLimits { lease_duration: None, key_mbit_s: 80, total_mbit_s: 120 })
     }
 
     /// Returns the megabytes that `call_count` concurrent loops read in 10 s.

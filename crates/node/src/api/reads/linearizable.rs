@@ -1,7 +1,7 @@
 //! One validator's answer to a linearizable head query (T5).
 
 use kiravale_consensus::Phase;
-use kiravale_types::{Committee, Header, Role};
+use kiravale_types::{Committee, Header};
 use tokio::time::{Instant, timeout};
 
 use super::budget::ReadClass;
@@ -30,13 +30,8 @@ impl Handlers {
         loop {
             let head = self.context.ledger.get_head();
             if status.read_barrier.is_covered_by(head.as_deref(), &genesis_hash) {
-                if let Some(head) = &head {
+                if head.is_some() {
                     self.check_set_is_current(committee)?;
-                    if let (Role::Auditor, Some(server)) =
-                        (call.caller.role, self.catch_up_server.get())
-                    {
-                        server.record_head_read(call.caller.key, head.header.height);
-                    }
                 }
                 return self.sign_reading(call, Reading::from_head(head));
             }

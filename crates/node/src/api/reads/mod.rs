@@ -8,6 +8,7 @@ mod evidence;
 mod fair_share;
 #[cfg(any(test, feature = "fault-injection"))]
 pub(crate) mod false_history;
+mod freshness;
 mod linearizable;
 mod reply_queue;
 mod threads;
@@ -22,7 +23,7 @@ use futures::Stream;
 use kiravale_consensus::Phase;
 use kiravale_ledger::{LedgerReader, TradeIndex};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::limits::{MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES};
+use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
 };
@@ -30,11 +31,13 @@ use kiravale_types::{
     CertifiedHead, CommitCertificate, Digest, Entry, Position, PublicKey, RequestKey, Role,
     Timestamp,
 };
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::budget::{ReadBudget, ReadClass, Reservation};
 pub(super) use self::budget::{ReplyCharge, ReplyKind};
 pub(super) use self::evidence::EvidenceRefusal;
+use self::freshness::Freshness;
+pub(super) use self::freshness::Requester;
 pub(super) use self::reply_queue::ReplyQueue;
 use self::threads::ReadThreads;
 pub(super) use self::timeline::TimelineQuery;
@@ -59,6 +62,7 @@ const FRESH_HEAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The resources of reads.
 pub(super) struct ReadResources {
     budget: ReadBudget,
+    freshness: Freshness,
     threads: ReadThreads,
     timelines: Timelines,
     #[cfg(any(test, feature = "fault-injection"))]
@@ -70,6 +74,8 @@ pub(super) struct ReadResources {
 pub(super) struct ReadCall {
     pub caller: Caller,
     pub recent_head: Digest,
+    /// Whether an absence or a timeline needs no linearizable head.
+    pub allow_stale: bool,
 }
 
 /// The served entries. The receipt holds their head and their proofs.
@@ -91,16 +97,23 @@ pub(super) enum ReadError {
     Storage,
     #[error("validator has lost state, or its last vote is not committed yet")]
     NotLinearizable,
+    #[error(
+        "no quorum confirms that this server's ledger is current, so it could omit a certified \
+         entry; retry, or set allow_stale"
+    )]
+    Unconfirmed,
+    #[error(
+        "no quorum has confirmed this server's ledger for {0} s, which exceeds its read_lease_s"
+    )]
+    LeaseExpired(u64),
     #[error("the ledger of this validator does not hold that entry yet")]
     Behind,
     #[error("the read budget is exhausted")]
     OverBudget,
     #[error("trade_id or known_positions is longer than 128")]
     QueryTooLarge,
-    #[error("{field} has {id_count} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
-    TooManyIds { field: &'static str, id_count: usize },
-    #[error("an item of trade_ids has {0} bytes, expected at most {MAX_TRADE_ID_BYTES}")]
-    TradeIdTooLong(usize),
+    #[error("request_ids has {0} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
+    TooManyIds(usize),
     #[error("the ledger and its trade index hold {indexed_count} entries, expected {entry_count}")]
     NotIndexed { indexed_count: u64, entry_count: u64 },
 }
@@ -116,6 +129,7 @@ impl ReadResources {
     pub fn new(limits: ReadLimits, trade_index: Arc<TradeIndex>) -> Self {
         Self {
             budget: ReadBudget::new(limits),
+            freshness: Freshness::new(limits.lease_duration),
             threads: ReadThreads::new(),
             timelines: Timelines::new(trade_index),
             #[cfg(any(test, feature = "fault-injection"))]
@@ -160,6 +174,15 @@ impl Handlers {
         key: RequestKey,
         expires_at: Option<Timestamp>,
     ) -> Result<ReadResponse, ReadError> {
+        self.confirm_absence(call, || self.read_outcome(call, key, expires_at)).await
+    }
+
+    async fn read_outcome(
+        &self,
+        call: ReadCall,
+        key: RequestKey,
+        expires_at: Option<Timestamp>,
+    ) -> Result<ReadResponse, ReadError> {
         let class = match call.caller.role {
             Role::Auditor => ReadClass::Bulk,
             _ => ReadClass::Essential,
@@ -199,6 +222,14 @@ impl Handlers {
         call: ReadCall,
         position: Position,
     ) -> Result<ReadResponse, ReadError> {
+        self.confirm_absence(call, || self.read_entry(call, position)).await
+    }
+
+    async fn read_entry(
+        &self,
+        call: ReadCall,
+        position: Position,
+    ) -> Result<ReadResponse, ReadError> {
         let class = call.get_class();
         let reservation = self.reserve_call(call, class, MAX_REQUEST_BYTES as u64).await?;
         let read = move |ledger: &LedgerReader, head: &Arc<CertifiedHead>| {
@@ -215,9 +246,14 @@ impl Handlers {
         max_count: u64,
     ) -> Result<ReadResponse, ReadError> {
         let (class, max_bytes) = call.estimate_range_cost(max_count);
-        let reservation = self.reserve_call(call, class, max_bytes).await?;
-        let read = self.serve_range(call, reservation, start, max_count);
-        if max_count == 0 { read.await } else { self.check_absence(read).await }
+        let read = || async move {
+            let reservation = self.reserve_call(call, class, max_bytes).await?;
+            self.serve_range(call, reservation, start, max_count).await
+        };
+        match max_count {
+            0 => read().await,
+            _ => self.confirm_absence(call, || self.check_absence(read())).await,
+        }
     }
 
     /// Yields the head whenever it advances and, with `start`, every entry from there. A range is
@@ -233,8 +269,10 @@ impl Handlers {
             let (mut head_changes, handlers, position, is_behind) = state;
             if !is_behind {
                 sleep(FOLLOW_INTERVAL).await;
-                if timeout_at(call.caller.deadline.into(), head_changes.changed()).await.is_err() {
-                    return Ok(None);
+                tokio::select! {
+                    _ = head_changes.changed() => {}
+                    () = sleep_until(call.caller.deadline.into()) => return Ok(None),
+                    error = handlers.wait_for_lease_expiry(call.caller) => return Err(error),
                 }
             }
             let (class, max_bytes) = call.estimate_range_cost(max_count);
@@ -263,7 +301,7 @@ impl Handlers {
         let reservation =
             self.reads.budget.reserve_bytes(caller, ReadClass::Bulk, RESPONSE_COST_BYTES);
         let mut reservation = reservation.await;
-        self.authority.check_access(caller)?;
+        self.check_read_access(caller)?;
         let response = serve.await?;
         reservation.settle_cost(RESPONSE_COST_BYTES + response.len() as u64);
         Ok(response)
@@ -329,7 +367,7 @@ impl Handlers {
         caller: Caller,
         byte_count: u64,
     ) -> Result<(), ReadError> {
-        let call = ReadCall { caller, recent_head: Digest::ZERO };
+        let call = ReadCall { caller, recent_head: Digest::ZERO, allow_stale: true };
         self.reserve_call(call, ReadClass::Essential, byte_count).await.map(drop)
     }
 
@@ -371,7 +409,7 @@ impl Handlers {
     /// Verifies the proofs once more, so that no defect of the ledger makes this validator sign
     /// evidence against itself (T3).
     fn sign_reading(&self, call: ReadCall, reading: Reading) -> Result<ReadResponse, ReadError> {
-        self.authority.check_access(call.caller)?;
+        self.check_read_access(call.caller)?;
         let Reading { head, entries, content } = reading;
         let receipt = ReadReceipt { recent_head: call.recent_head, head, content };
         receipt.verify_content().map_err(io::Error::other)?;
@@ -394,6 +432,11 @@ impl Handlers {
             let _ =
                 timeout_at(deadline, head_changes.changed()).await.or(Err(ReadError::Behind))?;
         }
+    }
+
+    /// Fails if `caller` has lost its role, or may have lost it longer ago than the read lease.
+    pub(super) fn check_read_access(&self, caller: Caller) -> Result<(), ReadError> {
+        self.authority.check_access(caller).and_then(|()| self.check_lease(caller))
     }
 
     /// A starting validator may hold an old backup, so it serves nothing (D3).

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::budget::ReadClass;
 use super::{
     FRESH_HEAD_TIMEOUT, Handlers, MAX_RANGE_BYTES, ReadCall, ReadError, ReadResponse, Reading,
+    Requester,
 };
 
 /// At peak load the ledger's cache holds twice this time, so indexing reads no file.
@@ -40,7 +41,7 @@ pub(in crate::api) struct TimelineQuery {
 }
 
 pub(super) struct Timelines {
-    pub index: Arc<TradeIndex>,
+    index: Arc<TradeIndex>,
     /// Signals each change of the index.
     changes: watch::Sender<()>,
     demand: Notify,
@@ -65,6 +66,10 @@ impl Handlers {
             matches!(&query.query, SearchQuery::Trade(id) if id.len() > MAX_TRADE_ID_BYTES);
         if has_long_id || query.known_positions.len() > MAX_TIMELINE_ENTRY_COUNT {
             return Err(ReadError::QueryTooLarge);
+        }
+        if query.end.is_none() && !call.allow_stale {
+            self.check_rejoined()?;
+            self.confirm_head(Requester::RegisteredKey).await?;
         }
         let max_bytes = (MAX_TIMELINE_BYTES + MAX_REQUEST_BYTES) as u64;
         let reservation = self.reserve_call(call, call.get_class(), max_bytes).await?;
@@ -142,7 +147,7 @@ impl Handlers {
     }
 
     /// Waits until both the ledger and the index hold `entry_count` entries.
-    pub(super) async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
+    async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
         let timelines = &self.reads.timelines;
         *timelines.queried_at.lock() = Some(Instant::now());
         let (mut index_changes, mut head_changes) =
@@ -216,7 +221,7 @@ fn read_page(
 }
 
 /// Returns the next candidates in `unsearched`, and moves its start past them.
-pub(super) fn find_candidates(
+fn find_candidates(
     ledger: &LedgerReader,
     index: &TradeIndex,
     query: &SearchQuery,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use kiravale_client::{Client, Consortium, Error};
@@ -12,7 +12,7 @@ use kiravale_network::tls;
 use kiravale_proto::v1::ledger_client::LedgerClient;
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::v1::{self, RejectionReason};
-use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, FLOW_CONTROL_HEADER, USER_AGENT_HEADER};
+use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{
@@ -65,7 +65,7 @@ pub async fn open_channel(cluster: &Cluster) -> RawChannel {
 pub async fn open_stub(cluster: &Cluster) -> Stub {
     LedgerClient::with_origin(
         open_channel(cluster).await,
-        hyper::Uri::from_static("https://kiravale"),
+        hyper::Uri::from_static("https://validator"),
     )
 }
 
@@ -103,46 +103,20 @@ async fn submit_on_stream(cluster: &Cluster, requests: Vec<Bytes>) -> Vec<Outcom
     responses.into_iter().map(|response| response.outcome.unwrap()).collect()
 }
 
-/// Clients 0 and 4 belong to one member.
 #[tokio::test]
-async fn a_stream_of_the_first_sdk_ends_with_the_outcome_that_it_would_retry() {
-    let cluster = Cluster::start_sized(4, 5).await;
-    let fixture @ TestConsortium { client_keys, committee, .. } = &cluster.fixture;
+async fn an_earlier_sdk_is_told_to_upgrade() {
+    let cluster = Cluster::start().await;
+    let TestConsortium { client_keys, committee, .. } = &cluster.fixture;
     let token = sign_token(build_claims(&cluster), &client_keys[0], committee.get_ledger_id());
-    let [recorded, valid, mut invalid] = [1, 2, 3].map(|it| TestConsortium::build_content(it, b""));
-    invalid.trade_id += "\u{200b}";
-    wait_for(cluster.create_client(0).submit_signed(fixture.sign_request(4, &recorded)))
-        .await
-        .unwrap();
-    for (content, cause) in [(&recorded, "another key of the member"), (&invalid, "trade_id")] {
-        for header in [USER_AGENT_HEADER, FLOW_CONTROL_HEADER, "other"] {
-            let messages = [(1, &valid), (2, content)].map(|(tag, content)| {
-                let request = fixture.sign_request(0, content).as_bytes().clone();
-                v1::SubmitRequest { tag, request, ..Default::default() }
-            });
-            let mut call = build_call(stream::iter(messages), &token);
-            call.metadata_mut().insert(header, 1.into());
-            let responses = open_stub(&cluster).await.submit_stream(call).await.unwrap();
-            let results: Vec<_> = wait_for(responses.into_inner().collect()).await;
-            let outcome_count = results.iter().flatten().filter(|it| it.outcome.is_some()).count();
-            assert_eq!(outcome_count, if header == "other" { 1 } else { 2 });
-            if header == "other" {
-                let status = results[1].as_ref().unwrap_err();
-                assert!(status.code() == Code::Unauthenticated && status.message().contains(cause));
-            }
-        }
+    let origin = hyper::Uri::from_static("https://kiravale");
+    let mut stub = LedgerClient::with_origin(open_channel(&cluster).await, origin);
+    let mut follow_call = build_call(v1::FollowRequest::default(), &token);
+    follow_call.metadata_mut().insert("user-agent", "kiravale-client/0.3.0".parse().unwrap());
+    let follow_error = stub.follow(follow_call).await.unwrap_err();
+    let submit_error = stub.submit_stream(build_call(stream::empty(), &token)).await.unwrap_err();
+    for status in [follow_error, submit_error] {
+        assert!(status.code() == Code::Unauthenticated && status.message().contains("upgrade"));
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "an SDK of release 0.1.0 refuses this certificate")]
-async fn a_retry_under_another_key_gets_a_certificate_that_the_first_sdk_accepts() {
-    let cluster = Cluster::start_sized(4, 5).await;
-    let (client, content) = (cluster.create_client(0), TestConsortium::build_content(1, b""));
-    let [original, retry] = [4, 0].map(|it| cluster.fixture.sign_request(it, &content));
-    wait_for(client.submit_signed(original)).await.unwrap();
-    let key = wait_for(client.submit_signed(retry.clone())).await.unwrap().entry.request.get_key();
-    assert_eq!(key, retry.get_key(), "an SDK of release 0.1.0 refuses this certificate");
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,10 +21,12 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 
 use super::lying_server::{LyingService, Tampering};
+use crate::NodeConfig;
 use crate::api::grpc::GrpcService;
 use crate::api::{Api, ApiContext, listener};
 use crate::common::core_handle::CoreHandle;
 use crate::common::membership::OwnMembership;
+use crate::common::quorum_client::create_quorum_client;
 use crate::common::verification::VerificationPool;
 use crate::storage::ledger_thread::LedgerObserver;
 
@@ -51,6 +53,8 @@ pub struct FakeValidator {
     pub api: Api,
     pub behavior: Mutex<LaneBehavior>,
     pub tampering: Arc<Mutex<Option<Tampering>>>,
+    /// The calls of `GetLatestHead` so far.
+    pub head_query_count: Arc<AtomicU64>,
     /// The number of requests that admission has passed to the core.
     lane_request_count: Mutex<usize>,
     status_lock: Mutex<()>,
@@ -74,6 +78,14 @@ impl Cluster {
     }
 
     pub async fn start_sized(validator_count: usize, client_count: usize) -> Self {
+        Self::start_configured(validator_count, client_count, NodeConfig::default()).await
+    }
+
+    pub async fn start_configured(
+        validator_count: usize,
+        client_count: usize,
+        config: NodeConfig,
+    ) -> Self {
         let mut fixture = TestConsortium::new(validator_count, client_count);
         let auditor_key = SecretKey::from_seed([7; 32]);
         let public_key = auditor_key.get_public_key();
@@ -90,14 +102,20 @@ impl Cluster {
         let ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
         let indexes = fixture.committee.iter_validators();
         let validators: Vec<_> = indexes
-            .map(|index| Arc::new(FakeValidator::new(&fixture, index, &ledger, directory.path())))
+            .map(|index| {
+                Arc::new(FakeValidator::new(&fixture, index, &ledger, directory.path(), &config))
+            })
             .collect();
         let servers = validators.iter().zip(listeners).map(|(validator, listener)| {
             let handlers = validator.api.0.clone();
             let service = LyingService {
                 honest: GrpcService(handlers.clone()),
                 tampering: validator.tampering.clone(),
+                head_query_count: validator.head_query_count.clone(),
             };
+            let (consortium, membership) =
+                (Consortium::new(fixture.genesis.clone()), handlers.context.get_membership());
+            let client = create_quorum_client(consortium, &membership.key, &config).unwrap();
             tokio::spawn(async move {
                 let connections = listener::accept_connections(
                     &handlers,
@@ -105,7 +123,11 @@ impl Cluster {
                     listener::accept_streams(listener),
                     |it| it,
                 );
-                tokio::join!(connections, handlers.run_tasks());
+                tokio::join!(
+                    connections,
+                    handlers.run_tasks(),
+                    handlers.query_latest_heads(client)
+                );
             })
         });
         let (is_stalled, is_stopped) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
@@ -194,6 +216,7 @@ impl FakeValidator {
         own_index: ValidatorIndex,
         ledger: &Ledger,
         directory: &Path,
+        config: &NodeConfig,
     ) -> Self {
         let index_path = directory.join(format!("trade-index-{own_index}"));
         let core = CoreHandle::new(build_status(fixture.committee.get_size()));
@@ -215,8 +238,8 @@ impl FakeValidator {
             core,
             verification,
             transport: None,
-            link_mbit_s: crate::NodeConfig::default().get_uplink_mbit_s(),
-            read_limits: crate::NodeConfig::default().get_read_limits(),
+            link_mbit_s: config.get_uplink_mbit_s(),
+            read_limits: config.get_read_limits(),
             directory_id: 0,
             trade_index: Arc::new(
                 TradeIndex::open(&index_path, kiravale_ledger::StorageKey::PUBLIC, 64).unwrap(),
@@ -227,6 +250,7 @@ impl FakeValidator {
             api,
             behavior,
             tampering: Arc::default(),
+            head_query_count: Arc::default(),
             lane_request_count: Mutex::new(0),
             status_lock: Mutex::default(),
             evidence: Mutex::default(),

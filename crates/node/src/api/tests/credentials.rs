@@ -34,7 +34,7 @@ fn list_paths() -> Vec<String> {
 
 /// Returns whether validator 0 refuses a call of `path` as unauthenticated.
 async fn is_refused(cluster: &Cluster, path: &str, token: Option<&String>) -> bool {
-    let mut request = hyper::Request::get(format!("https://kiravale{path}"));
+    let mut request = hyper::Request::get(format!("https://validator{path}"));
     if !path.starts_with("/v1/") {
         request = request.method("POST").header("content-type", "application/grpc");
     }

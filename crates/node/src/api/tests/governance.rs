@@ -4,16 +4,13 @@ use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::TryStreamExt;
 use kiravale_client::{Error, SubscriptionFilter};
-use kiravale_proto::{FLOW_CONTROL_HEADER, v1};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::{EntryKind, Position, Request, RequestContent, SecretKey, Timestamp};
 use tokio::time::timeout;
 
-use super::authentication::{build_call, build_claims, open_stub, sign_token};
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use super::limits::open_session;
 use crate::api::session::Outcome;
@@ -113,32 +110,6 @@ async fn open_session_of_a_revoked_key_gets_no_certificate_of_another_key() {
     assert_outcomes(false).await;
 }
 
-/// Returns a call from position 0 without the headers of a current SDK.
-fn build_follow_call(
-    cluster: &Cluster,
-    keys: Option<&[&SecretKey]>,
-) -> tonic::Request<v1::FollowRequest> {
-    let ledger_id = cluster.consortium.get_ledger_id();
-    let token = sign_token(build_claims(cluster), &cluster.fixture.client_keys[0], ledger_id);
-    let clients =
-        keys.map(|keys| Bytes::from_iter(keys.iter().flat_map(|it| it.get_public_key().0)));
-    let filter = Some(v1::PayloadFilter { clients, ..Default::default() });
-    build_call(v1::FollowRequest { start_position: Some(0), filter, ..Default::default() }, &token)
-}
-
-/// Receives the whole ledger, or fails with the count of received entries and the status code.
-async fn receive_ledger(
-    cluster: &Cluster,
-    mut ranges: tonic::Response<tonic::Streaming<v1::EntryRange>>,
-) -> Result<(), (u64, tonic::Code)> {
-    let mut entry_count = 0;
-    while entry_count < cluster.get_entry_count() {
-        let range = wait_for(ranges.get_mut().message()).await;
-        entry_count += range.map_err(|it| (entry_count, it.code()))?.unwrap().entries.len() as u64;
-    }
-    Ok(())
-}
-
 /// Replaces the governance key of member 1 with a governance proof, registers a client key with the
 /// new one, and records with that client key, which it returns. Those are three entries.
 async fn record_after_key_replacement(cluster: &Cluster) -> SecretKey {
@@ -159,44 +130,14 @@ async fn record_after_key_replacement(cluster: &Cluster) -> SecretKey {
 }
 
 #[tokio::test]
-async fn only_a_subscriber_with_earlier_rules_is_refused_after_an_entry_that_it_skips() {
+async fn a_subscriber_gets_the_records_of_a_key_that_a_replaced_governance_key_registered() {
     let cluster = Cluster::start().await;
-    let (mut stub, keys) = (open_stub(&cluster).await, [&cluster.fixture.client_keys[1]]);
-    let open_ranges = stub.follow(build_follow_call(&cluster, Some(&keys))).await.unwrap();
-    record_after_key_replacement(&cluster).await;
-    let new_ranges = stub.follow(build_follow_call(&cluster, Some(&keys))).await.unwrap();
-    for ranges in [open_ranges, new_ranges] {
-        assert_eq!(receive_ledger(&cluster, ranges).await, Err((2, tonic::Code::Unauthenticated)));
-    }
-
-    let mut python_call = build_follow_call(&cluster, Some(&keys));
-    python_call.metadata_mut().insert(FLOW_CONTROL_HEADER, 1.into());
-    for call in [python_call, build_follow_call(&cluster, None)] {
-        receive_ledger(&cluster, stub.follow(call).await.unwrap()).await.unwrap();
-    }
+    let client_key = record_after_key_replacement(&cluster).await.get_public_key();
     let filter = SubscriptionFilter { members: vec!["member-1".into()], kinds: Vec::new() };
-    let client = cluster.create_client(0);
-    wait_for(client.subscribe(Position(0), filter).try_next()).await.unwrap().unwrap();
-}
-
-#[tokio::test]
-async fn a_released_subscriber_that_knows_no_key_of_the_member_is_refused() {
-    let cluster = Cluster::start_sized(4, 1).await;
-    record_after_key_replacement(&cluster).await;
-    let call = build_follow_call(&cluster, Some(&[&cluster.fixture.client_keys[0]]));
-    let ranges = open_stub(&cluster).await.follow(call).await.unwrap();
-    assert_eq!(receive_ledger(&cluster, ranges).await, Err((2, tonic::Code::Unauthenticated)));
-}
-
-/// They select no member, another member, or like Python 0.1.0 every key of the recovered one.
-#[tokio::test]
-async fn released_subscribers_by_member_are_served_after_a_key_recovery() {
-    let cluster = Cluster::start().await;
-    let (new_key, keys) =
-        (record_after_key_replacement(&cluster).await, &cluster.fixture.client_keys);
-    for filter_keys in [&[][..], &[&keys[0]], &[&keys[1], &new_key]] {
-        let call = build_follow_call(&cluster, Some(filter_keys));
-        let ranges = open_stub(&cluster).await.follow(call).await.unwrap();
-        receive_ledger(&cluster, ranges).await.unwrap();
+    let mut updates = cluster.create_client(0).subscribe(Position(0), filter);
+    let mut entries = Vec::new();
+    while entries.is_empty() {
+        entries = wait_for(updates.try_next()).await.unwrap().unwrap().entries;
     }
+    assert_eq!(entries[0].request.get_client(), client_key);
 }

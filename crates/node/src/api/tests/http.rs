@@ -15,8 +15,10 @@ use kiravale_proto::{AccessClaims, v1};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{CommitCertificate, RequestContent, SecretKey, Timestamp};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tonic::Code;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -29,7 +31,7 @@ use tonic_types::StatusExt;
 use super::authentication::{build_claims, open_channel, sign_token};
 use super::cluster::{Cluster, wait_for};
 
-const ORIGIN: &str = "https://kiravale";
+const ORIGIN: &str = "https://validator";
 
 /// Calls validator 0, on a new connection each time.
 struct HttpClient<'a> {
@@ -47,13 +49,17 @@ impl<'a> HttpClient<'a> {
         Self { cluster, token: Some(token) }
     }
 
-    async fn send_request(&self, method: Method, path: &str, body: String) -> Response<Incoming> {
+    async fn open_stream(&self) -> TlsStream<TcpStream> {
         let descriptor = &self.cluster.fixture.genesis.members[0].validator;
         let mut config = (*tls::build_api_client_config(descriptor.public_key)).clone();
         config.alpn_protocols = vec![b"http/1.1".to_vec()];
         let stream = TcpStream::connect(&descriptor.api_address).await.unwrap();
         let connector = TlsConnector::from(std::sync::Arc::new(config));
-        let stream = connector.connect(tls::get_server_name(), stream).await.unwrap();
+        connector.connect(tls::get_server_name(), stream).await.unwrap()
+    }
+
+    async fn send_request(&self, method: Method, path: &str, body: String) -> Response<Incoming> {
+        let stream = self.open_stream().await;
         let (mut sender, driver) = http1::handshake(TokioIo::new(stream)).await.unwrap();
         tokio::spawn(driver);
         let mut request = hyper::Request::builder().method(method).uri(path).header(HOST, "test");
@@ -309,4 +315,53 @@ async fn reflection_lists_the_services_to_a_registered_key() {
     let mut responses = reflection.server_reflection_info(call).await.unwrap().into_inner();
     let services = format!("{:?}", responses.message().await.unwrap());
     assert!(services.contains("kiravale.v1.Ledger") && services.contains("grpc.health.v1.Health"));
+}
+
+#[tokio::test]
+async fn an_absence_and_a_timeline_need_a_quorum_or_allow_stale() {
+    let cluster = Cluster::start().await;
+    let (client, key) = (HttpClient::new(&cluster), cluster.sign_request(1, b"").get_key());
+    cluster.validators[0].update_status(|status| status.refusal = Some(RefusalReason::NoQuorum));
+    for (path, stale_status) in [
+        ("/v1/entries/0?version=1", 404),
+        (&format!("/v1/requests/{}/{}?version=1", key.client, key.request_id), 404),
+        ("/v1/entries?start_position=0&max_count=1", 200),
+        ("/v1/timeline?trade_id=LC-1", 200),
+        (&format!("/v1/member-proofs/{}?", cluster.auditor_key.get_public_key()), 200),
+    ] {
+        let (status, _, headers) = client.get_json(path).await;
+        assert!(status == 503 && headers.contains_key(RETRY_AFTER), "{path}: {status}");
+        assert_eq!(client.get_json(&format!("{path}&allow_stale=true")).await.0, stale_status);
+    }
+}
+
+/// The upload outlasts the time that a connection has for its first valid token.
+#[tokio::test]
+async fn a_client_that_reads_only_after_its_upload_gets_the_error_status() {
+    let cluster = Cluster::start().await;
+    let (client, chunk) = (HttpClient::new(&cluster), [b' '; 256 << 10]);
+    let token = client.token.as_deref().unwrap();
+    let cases = [
+        ("requests", "Bearer AAAA", 401),
+        ("absent", token, 404),
+        ("status", token, 405),
+        ("requests", token, 413),
+    ];
+    let uploads = cases.map(async |(path, token, expected_status)| {
+        let (mut stream, length) = (client.open_stream().await, 8 * chunk.len());
+        let head = format!(
+            "POST /v1/{path} HTTP/1.1\r\nhost: test\r\nauthorization: {token}\r\n\
+             connection: close\r\ncontent-length: {length}\r\n\r\n"
+        );
+        stream.write_all(head.as_bytes()).await.unwrap();
+        for _ in 0..8 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            stream.write_all(&chunk).await.unwrap();
+            stream.flush().await.unwrap();
+        }
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{response}");
+    });
+    wait_for(futures::future::join_all(uploads)).await;
 }

@@ -24,7 +24,7 @@ use super::authentication::{build_call, build_claims, open_channel, open_stub, s
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use crate::api::authentication::Caller;
 use crate::api::limits::{
-    ConnectionTable, IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT,
+    Call, ConnectionTable, IDLE_TIMEOUT, MAX_KEY_BYTES, MAX_UNAUTHENTICATED_COUNT, STALL_TIMEOUT,
 };
 use crate::api::session::{self, Session};
 
@@ -36,7 +36,7 @@ fn build_token(cluster: &Cluster) -> String {
 }
 
 fn start_request(cluster: &Cluster, path: &str) -> hyper::http::request::Builder {
-    let builder = Request::builder().uri(format!("https://kiravale{path}"));
+    let builder = Request::builder().uri(format!("https://validator{path}"));
     builder.header(AUTHORIZATION_HEADER, build_token(cluster))
 }
 
@@ -156,7 +156,8 @@ async fn unread_decisions_count_toward_the_limit_of_their_connection() {
     wait_for(client.submit_signed(request.clone())).await.unwrap();
     let registration = Arc::<ConnectionTable>::default().add_connection([127, 0, 0, 1].into());
     let mut session = open_session(&cluster);
-    session.charge_decisions(registration.0.clone());
+    let call = Call::open_anonymous(registration.0.clone(), None);
+    session.charge_decisions(Arc::downgrade(&call));
     while session.has_capacity() {
         session.submit_request(0, request.as_bytes().clone());
     }
@@ -307,8 +308,11 @@ async fn outcome_reads_of_one_member_count_against_the_total() {
             role: handlers.authority.get_role(&key).unwrap(),
             deadline: Instant::now(),
         };
-        let call =
-            crate::api::reads::ReadCall { caller, recent_head: kiravale_types::Digest::ZERO };
+        let call = crate::api::reads::ReadCall {
+            allow_stale: true,
+            caller,
+            recent_head: kiravale_types::Digest::ZERO,
+        };
         for _ in 0..READ_COUNT {
             handlers.get_outcome(call, document.get_key(), None).await.unwrap();
         }

@@ -1,6 +1,7 @@
 //! A server that alters honest responses, and the SDK's reaction to each alteration.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -20,6 +21,7 @@ use crate::api::grpc::GrpcService;
 pub struct LyingService {
     pub honest: GrpcService,
     pub tampering: Arc<Mutex<Option<Tampering>>>,
+    pub head_query_count: Arc<AtomicU64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -147,17 +149,6 @@ impl Ledger for LyingService {
         Ok(response)
     }
 
-    async fn find_rows(
-        &self,
-        call: Request<v1::FindRowsRequest>,
-    ) -> Result<Response<v1::FindRowsResponse>> {
-        let mut response = self.honest.find_rows(call).await?;
-        if let Some(Tampering::Withholding) = self.get_tampering() {
-            response.get_mut().rows.clear();
-        }
-        Ok(response)
-    }
-
     async fn get_entry(
         &self,
         mut call: Request<v1::GetEntryRequest>,
@@ -208,6 +199,7 @@ impl Ledger for LyingService {
         &self,
         call: Request<v1::GetLatestHeadRequest>,
     ) -> Result<Response<v1::EntryRange>> {
+        self.head_query_count.fetch_add(1, Ordering::Relaxed);
         self.honest.get_latest_head(call).await
     }
 
@@ -331,34 +323,6 @@ async fn a_bulk_look_up_outvotes_a_false_response_and_continues_a_full_one() {
         *cluster.validators[0].tampering.lock() = tampering;
         let client = create_isolated_client(&cluster);
         assert_eq!(wait_for(client.find_requests(&request_ids, end)).await.unwrap(), expected);
-    }
-}
-
-#[tokio::test]
-async fn a_search_for_rows_outvotes_an_omission_and_lists_only_the_members_derived_ids() {
-    let cluster = Cluster::start().await;
-    let (writers, mut expected) = ([0, 1].map(|it| cluster.create_client(it)), Vec::new());
-    for index in 0..24 {
-        let trade_id = format!("LC-{}", index / 12);
-        let mut record =
-            Record::new(EntryKind::PaymentRelease, trade_id, vec![0; MAX_PAYLOAD_BYTES]);
-        if index % 3 > 0 {
-            record.request_id.0[6] = 0x80;
-        }
-        let position = wait_for(writers[index % 2].submit(record)).await.unwrap().entry.position;
-        expected.extend((index % 3 > 0 && index % 2 == 0).then_some(position));
-    }
-    let (end, trade_ids) = (expected.pop().unwrap(), ["LC-0", "LC-9", "LC-1"].map(String::from));
-    for tampering in [None, Some(Tampering::Withholding)] {
-        *cluster.validators[0].tampering.lock() = tampering;
-        let client = create_isolated_client(&cluster);
-        let first = wait_for(client.find_rows(&trade_ids, Position(0), end)).await.unwrap();
-        assert_eq!(first.trade_count, 2);
-        let last =
-            wait_for(client.find_rows(&trade_ids[2..], first.next_start, end)).await.unwrap();
-        assert_eq!(last.trade_count, 1);
-        let positions = first.rows.iter().chain(&last.rows).map(|row| row.position);
-        assert_eq!(Vec::from_iter(positions), expected);
     }
 }
 

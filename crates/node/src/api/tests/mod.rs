@@ -17,6 +17,7 @@ mod ordering;
 mod outdated_ledger;
 mod reads;
 mod receipts;
+mod shared_connections;
 mod submission;
 mod throughput;
 mod timeline;

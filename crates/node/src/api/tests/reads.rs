@@ -203,7 +203,7 @@ async fn reads_that_are_not_polled_block_no_other_read() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client_without_timeout(0);
     let key = cluster.submit_records(&client, 1).await[0].entry.request.get_key();
-    let (request_ids, trade_ids) = ([key.request_id], ["LC-1".to_owned()]);
+    let request_ids = [key.request_id];
     let start_reads = || {
         [
             client.get_status().map(|it| it.is_ok()).boxed(),
@@ -214,7 +214,6 @@ async fn reads_that_are_not_polled_block_no_other_read() {
             client.get_timeline("LC-1").map(|it| it.is_ok()).boxed(),
             client.find_member(cluster.auditor_key.get_public_key()).map(|it| it.is_ok()).boxed(),
             client.find_requests(&request_ids, Position(1)).map(|it| it.is_ok()).boxed(),
-            client.find_rows(&trade_ids, Position(0), Position(1)).map(|it| it.is_ok()).boxed(),
         ]
     };
     // A client runs at most 64 reads of one kind.
@@ -222,5 +221,5 @@ async fn reads_that_are_not_polled_block_no_other_read() {
     for read in &mut unpolled_reads {
         assert!(tokio::task::unconstrained(read).now_or_never().is_none());
     }
-    assert_eq!(wait_for(join_all(start_reads())).await, [true; 9]);
+    assert_eq!(wait_for(join_all(start_reads())).await, [true; 8]);
 }

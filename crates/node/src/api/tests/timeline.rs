@@ -132,19 +132,3 @@ async fn subscription_leaves_a_validator_that_withholds_a_matching_payload() {
     let filter = SubscriptionFilter { kinds: vec![EntryKind::PaymentRelease], members: Vec::new() };
     assert_eq!(read_matches(&cluster, 0, &filter).await, expected);
 }
-
-#[tokio::test]
-async fn an_oversized_row_query_names_its_field() {
-    let cluster = Cluster::start().await;
-    let mut config = build_config();
-    config.read_retry_period = std::time::Duration::ZERO;
-    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
-    for (trade_ids, expected) in [
-        (vec![String::new(); 4097], "trade_ids has 4097 ids"),
-        (vec!["x".repeat(129)], "trade_ids has 129 bytes"),
-    ] {
-        let error = wait_for(client.find_rows(&trade_ids, Position(0), Position(0))).await;
-        let message = error.unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
-    }
-}

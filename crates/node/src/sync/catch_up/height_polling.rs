@@ -61,7 +61,6 @@ pub async fn poll_heights(
                 key_refusers.remove(peer);
                 reports.insert(peer, report);
                 reports.retain(|_, it| it.received_at.elapsed() < MAX_REPORT_AGE);
-                core.set_polled_heights(reports.values().map(|it| it.height).collect());
                 goal.send_replace(build_goal(&reports, core.get_status().height, &committee));
             }
             Ok(None) => {}

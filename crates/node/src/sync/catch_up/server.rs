@@ -15,7 +15,7 @@ use kiravale_types::{Digest, Height, MemberId, Position, SecretKey, ValidatorInd
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
-use super::followers::Followers;
+use super::followers::FollowerLocks;
 use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
 
@@ -37,7 +37,7 @@ pub struct Responder {
     ledger_id: Digest,
     key: SecretKey,
     read_permits: Semaphore,
-    pub(super) followers: Followers,
+    pub(super) follower_locks: FollowerLocks,
     #[cfg(feature = "fault-injection")]
     faults: tokio::sync::watch::Receiver<crate::common::faults::FaultSettings>,
 }
@@ -50,7 +50,7 @@ impl Server {
             ledger_id: *context.committee.get_ledger_id(),
             key: context.key.clone(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
-            followers: Followers::new(context),
+            follower_locks: FollowerLocks::default(),
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
         });
@@ -84,8 +84,7 @@ impl Responder {
         let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));
         let serve_request = async |(request, received_at): (Request, Instant)| {
             let encode_frame = move |response: Response| response.encode_frame(request.request_id);
-            if let Some(frame) = self.answer_request(request, received_at, true, encode_frame).await
-            {
+            if let Some(frame) = self.answer_request(request, received_at, encode_frame).await {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
         };
@@ -97,7 +96,6 @@ impl Responder {
         self: &Arc<Self>,
         request: Request,
         received_at: Instant,
-        accepts_tail: bool,
         encode_frame: impl FnOnce(Response) -> T + Send + 'static,
     ) -> Option<T> {
         let _permit = self.read_permits.acquire().await.ok()?;
@@ -106,7 +104,7 @@ impl Responder {
         }
         let responder = self.clone();
         let task = tokio::task::spawn_blocking(move || {
-            encode_frame(responder.read_response(request, accepts_tail).unwrap_or_else(|error| {
+            encode_frame(responder.read_response(request).unwrap_or_else(|error| {
                 tracing::debug!(?request.query, %error, "cannot serve a request");
                 Response::Unavailable
             }))
@@ -114,15 +112,10 @@ impl Responder {
         task.await.ok()
     }
 
-    fn read_response(
-        &self,
-        Request { recent_head, query, .. }: Request,
-        accepts_tail: bool,
-    ) -> io::Result<Response> {
+    fn read_response(&self, Request { recent_head, query, .. }: Request) -> io::Result<Response> {
         match query {
             Query::Header { start_offset, byte_count } => {
-                let header =
-                    self.reader.export_range_for(start_offset, byte_count, accepts_tail)?;
+                let header = self.reader.export_range(start_offset, byte_count)?;
                 let (header, head) =
                     header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
                 let (Range { start, end }, header) = (header.get_positions(), header.into_header());

@@ -4,14 +4,13 @@ mod certificate_gaps;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::task::Poll;
 use std::time::Duration;
 
 use kiravale_consensus::Event;
 use kiravale_ledger::{Ledger, LedgerOptions, RangeHeader, VerifiedRange};
 use kiravale_network::{FrameHandler, Membership, PROTOCOL_VERSION, Peer};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
+use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
     Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, Entry, Epoch, Header, Incarnation,
@@ -354,66 +353,18 @@ fn certify_blocks(
 }
 
 #[tokio::test]
-async fn a_range_for_an_outdated_follower_does_not_end_before_a_system_entry() {
+async fn a_follower_with_another_protocol_version_or_none_is_refused() {
     let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
-    let (committee, key) = (fixture.committee.clone(), fixture.validator_keys[0].clone());
-    let options = LedgerOptions::default();
-    let mut ledger = Ledger::open(directory.path(), committee.clone(), options).unwrap();
-    let record = fixture.sign_request(0, &TestConsortium::build_content(1, b"x"));
-    let action = GovernanceAction::RevokeClient {
-        member: fixture.genesis.members[0].name.clone(),
-        public_key: fixture.client_keys[0].get_public_key(),
-    };
-    let entry = GovernanceEntry::Propose(action);
-    let requests = [record, fixture.sign_governance_entry(&fixture.governance_keys[0], 2, &entry)];
-    ledger.import(certify_range(&fixture, &requests[..1])).unwrap();
-    let core = CoreHandle::new(Default::default());
-    let responder = spawn_responder(&fixture, &ledger, &core);
-    let request = build_header_request(0);
-    let count_blocks = |frame| count_served_blocks(&responder, key.get_public_key(), frame);
-    // It runs in the same poll in which the server starts to wait for the next block.
-    let commit_revocation = std::future::poll_fn(|_| match core.inbox.get_length() {
-        0 => Poll::Pending,
-        _ => Poll::Ready(ledger.import(certify_range(&fixture, &requests)).unwrap()),
-    });
-    let first_answer = futures::future::join(count_blocks(encode(&request)), commit_revocation);
-    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, first_answer).await.unwrap().0, Some(0));
-    assert_eq!(count_blocks(encode(&request)).await, Some(2));
-    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION, request))).await, Some(2));
-    assert_eq!(count_blocks(encode(&(PROTOCOL_VERSION + 1, request))).await, None);
-}
-
-#[tokio::test]
-async fn an_outdated_follower_gets_empty_blocks_only_up_to_its_linearizable_read() {
-    assert_empty_blocks_are_served_after(Responder::record_head_read).await;
-}
-
-#[tokio::test]
-async fn an_outdated_replica_gets_the_empty_blocks_of_a_read_before_a_restart() {
-    assert_empty_blocks_are_served_after(|responder, key, _| responder.assume_head_read(key)).await;
-}
-
-async fn assert_empty_blocks_are_served_after(record_read: fn(&Responder, PublicKey, Height)) {
-    let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
-    let (committee, key) = (fixture.committee.clone(), fixture.client_keys[0].get_public_key());
+    let (committee, key) = (fixture.committee.clone(), fixture.validator_keys[0].get_public_key());
     let mut ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
     ledger.import(certify_blocks(&fixture, &[None; 2])).unwrap();
-    let core = CoreHandle::new(Default::default());
-    let responder = spawn_responder(&fixture, &ledger, &core);
-    let count_blocks =
-        |offset| count_served_blocks(&responder, key, encode(&build_header_request(offset)));
-    assert_eq!((count_blocks(0).await, core.inbox.get_length()), (Some(0), 0));
-
-    let (end_offset, height) = ledger.get_reader().get_stream_end();
-    record_read(&responder, key, height);
-    let commit_empty_block = std::future::poll_fn(|_| match core.inbox.get_length() {
-        0 => Poll::Pending,
-        _ => Poll::Ready(ledger.import(certify_blocks(&fixture, &[None; 3])).unwrap()),
-    });
-    let answer = futures::future::join(count_blocks(0), commit_empty_block);
-    assert_eq!(tokio::time::timeout(TEST_TIMEOUT, answer).await.unwrap().0, Some(2));
-    responder.assume_head_read(key);
-    assert_eq!((count_blocks(end_offset).await, core.inbox.get_length()), (Some(0), 1));
+    let responder = spawn_responder(&fixture, &ledger, &CoreHandle::new(Default::default()));
+    let request = build_header_request(0);
+    let count_blocks = |frame| count_served_blocks(&responder, key, frame);
+    assert_eq!(count_blocks(encode(&request)).await, None);
+    for (version, expected) in (PROTOCOL_VERSION - 1..).zip([None, Some(2), None]) {
+        assert_eq!(count_blocks(encode(&(version, request))).await, expected);
+    }
 }
 
 fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle) -> Arc<Responder> {

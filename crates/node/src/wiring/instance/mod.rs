@@ -32,6 +32,7 @@ use crate::common::core_handle::CoreHandle;
 use crate::common::faults::{CoreFaults, FaultSettings};
 use crate::common::membership::{OwnMembership, create_client};
 use crate::common::queue::WorkQueue;
+use crate::common::quorum_client::create_quorum_client;
 use crate::common::verification::VerificationPool;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::membership::governance_submitter::GovernanceSubmitter;
@@ -184,6 +185,8 @@ impl Instance {
         let consortium = Consortium::from_committee(directory.genesis.clone(), committee.clone());
         let log_queue = Arc::<LogQueue>::default();
         let client = create_client(consortium.clone(), key)?;
+        let quorum_client = create_quorum_client(consortium.clone(), key, &directory.config)?;
+        instance.catch_up_runtime.spawn(api.clone().query_latest_heads(quorum_client));
         tokio::spawn(clock.clone().track_steps(
             directory.path.clone(),
             keys.storage.clone(),

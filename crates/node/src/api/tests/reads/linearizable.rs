@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
 use kiravale_client::{Client, ClientConfig, Error};
-use kiravale_types::{Position, Request};
+use kiravale_types::{Position, Request, ValidatorIndex};
 
 use crate::api::tests::cluster::{Cluster, build_config, wait_for, wait_until};
 
@@ -57,5 +57,24 @@ fn start_client_reads<'a>(client: &'a Client, request: &'a Request) -> Reads<'a>
 async fn a_client_omits_a_certified_record_only_with_allow_stale() {
     for allow_stale in [false, true] {
         assert_eq!(find_voted_record(allow_stale, start_client_reads).await, [!allow_stale; 6]);
+    }
+}
+
+fn start_server_reads<'a>(client: &'a Client, request: &'a Request) -> Reads<'a> {
+    let connect = || client.select_validator(ValidatorIndex(0));
+    let (key, trade_id) = (request.get_key(), request.get_trade_id());
+    vec![
+        async move { Ok(connect().get_entry(POSITION).await?.is_some()) }.boxed(),
+        async move { Ok(connect().get_outcome(key).await?.into_certificate().is_some()) }.boxed(),
+        async move { Ok(!connect().read_range(POSITION, 1).await?.entries.is_empty()) }.boxed(),
+        async move { Ok(connect().get_timeline_page(trade_id, Position(0)).await?.end > POSITION) }
+            .boxed(),
+    ]
+}
+
+#[tokio::test]
+async fn a_server_omits_a_certified_record_only_with_allow_stale() {
+    for allow_stale in [false, true] {
+        assert_eq!(find_voted_record(allow_stale, start_server_reads).await, [!allow_stale; 4]);
     }
 }
