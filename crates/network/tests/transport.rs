@@ -15,9 +15,9 @@ use kiravale_network::session::{Feedback, Record};
 use kiravale_network::tls::{Identity, get_server_name};
 use kiravale_network::{Channel, SendError};
 use kiravale_types::{MemberId, SecretKey};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsConnector;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Returns a frame of `index` followed by `padding_bytes` bytes.
 fn build_frame(index: usize, padding_bytes: usize) -> Bytes {
@@ -492,4 +492,32 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
         assert!(bytes.len() > HELLO_BYTES);
     };
     futures::future::join_all(Channel::ALL.map(check_channel)).await;
+}
+
+#[tokio::test]
+async fn replacement_is_dialed_while_the_silent_connection_is_open() {
+    let cluster = Cluster::new(2);
+    let (mut first, listener) = (cluster.start_node(FIRST), cluster.get_listener(SECOND));
+    let dialer_keys = vec![cluster.get_key(FIRST).get_public_key()];
+    let acceptor = TlsAcceptor::from(
+        Identity::new(cluster.get_key(SECOND)).build_peer_server_config(dialer_keys),
+    );
+    // The other channels get no hello, so they dial again only after its timeout of 5 s.
+    let accept_channel = async |socket| {
+        let (mut stream, mut hello) = (acceptor.accept(socket).await.unwrap(), [0; HELLO_BYTES]);
+        stream.read_exact(&mut hello).await.unwrap();
+        if hello[..] == encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Control as u8) {
+            stream.write_all(&hello).await.unwrap();
+        }
+        stream
+    };
+    let mut silent_streams = Vec::new();
+    for _ in Channel::ALL {
+        silent_streams.push(accept_channel(listener.accept().await.unwrap().0).await);
+    }
+    let (socket, _) = run_with_timeout(listener.accept()).await.unwrap();
+    assert!(first.transport.is_connected(SECOND, Channel::Control));
+    let mut replacement = accept_channel(socket).await;
+    replacement.write_all(&encode_chunks(&[b"frame"])).await.unwrap();
+    assert_eq!(first.receive_frames(SECOND, Channel::Control).await, ["frame"]);
 }

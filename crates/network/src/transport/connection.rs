@@ -21,12 +21,15 @@ use super::directory::{LinkRole, PeerLink};
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
-use super::handshake::{PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip};
+use super::handshake::{
+    PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip, open_channel,
+};
 use super::mailbox::Receiver;
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Peer, Transport};
 use crate::dialer::Dialer;
+use crate::session::TICK_INTERVAL;
 use crate::socket::{MAX_ROUND_TRIP, scale_timeout, set_user_timeout};
 use crate::uplink::{PacedStream, TrafficClass};
 
@@ -39,8 +42,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time with no input after which a connection fails. Counting timer expirations, and
 /// not elapsed time, keeps a pause of this process from counting in full.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The silence after which a long round trip is measured again. It is below every silence timeout.
+/// The silence after which a bulk connection measures a long round trip again.
 const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
+/// The silence of a session, which is two of its keepalives, after which another connection is dialed.
+const REPLACEMENT_DELAY: Duration = Duration::from_secs(2);
 /// A shorter read of a bulk connection is taken for keepalives or requests.
 const MIN_DOWNLOAD_READ_BYTES: usize = 1 << 10;
 
@@ -50,6 +55,8 @@ pub(super) struct Link<H> {
     pub(super) handler: Arc<H>,
     pub(super) peer: Arc<PeerLink>,
     pub(super) channel: Channel,
+    /// What the dialer has connected beside a stalled connection.
+    pub(super) replacement: Mutex<Option<PeerConnection>>,
 }
 
 /// Requests the keepalives of all bulk links together, so that an idle validator wakes once for them.
@@ -136,7 +143,7 @@ impl<H: FrameHandler> Link<H> {
         let mut dialer = Dialer::default();
         loop {
             let start_time = Instant::now();
-            match dial_peer(&self.transport, &mut dialer, address, &self.peer, channel).await {
+            match self.open_connection(&mut dialer).await {
                 Ok(stream) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream).await;
@@ -159,6 +166,18 @@ impl<H: FrameHandler> Link<H> {
             sleep(delay).await;
             delay = (delay * 2).min(MAX_RECONNECT_DELAY);
         }
+    }
+
+    async fn open_connection(
+        &self,
+        dialer: &mut Dialer<PeerConnection>,
+    ) -> io::Result<PeerConnection> {
+        let replacement = self.replacement.lock().take();
+        let connection = match replacement {
+            Some(connection) => connection,
+            None => dial_peer(&self.transport, dialer, &self.peer).await?,
+        };
+        open_channel(&self.transport, connection, &self.peer, self.channel).await
     }
 
     async fn run_acceptor(&self, connections: &Receiver<'_, PeerConnection>) {
@@ -217,9 +236,44 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
+    /// Fails once a new handshake shows that the path works while the session stays silent. After a
+    /// loss, TCP would wait for a multiple of its past round trip.
+    pub(super) async fn detect_stall(
+        &self,
+        get_silence: impl Fn() -> Duration,
+    ) -> io::Result<Infallible> {
+        loop {
+            sleep(REPLACEMENT_DELAY.saturating_sub(get_silence()).max(TICK_INTERVAL)).await;
+            if get_silence() < REPLACEMENT_DELAY {
+                continue;
+            }
+            if let Ok((round_trip, replacement)) = self.probe_path().await {
+                sleep(scale_timeout(Duration::ZERO, round_trip).saturating_sub(get_silence()))
+                    .await;
+                if get_silence() >= scale_timeout(REPLACEMENT_DELAY, round_trip) {
+                    *self.replacement.lock() = replacement;
+                    return Err(io::Error::new(
+                        io::ErrorKind::TimedOut,
+                        "a new connection is faster",
+                    ));
+                }
+            }
+            sleep(MAX_RECONNECT_DELAY).await;
+        }
+    }
+
+    /// Returns the round trip of a new connection and, to the dialer, that connection.
+    async fn probe_path(&self) -> io::Result<(Duration, Option<PeerConnection>)> {
+        if !self.peer.role.borrow().is_dialer {
+            return Ok((measure_round_trip(&self.transport, &self.peer).await?, None));
+        }
+        let connection = dial_peer(&self.transport, &mut Dialer::default(), &self.peer).await?;
+        Ok((connection.round_trip, Some(connection)))
+    }
+
     /// Passes each shorter round trip to `set_round_trip`, and never returns. A loss stalls TCP for
     /// a multiple of its past round trip, so only another connection can show that the path has recovered.
-    pub(super) async fn track_round_trip(
+    async fn track_round_trip(
         &self,
         mut round_trip: Duration,
         get_silence: impl Fn() -> Duration,

@@ -63,28 +63,31 @@ struct Hello {
     set_number: u64,
 }
 
-/// Opens `channel` to `peer`.
+/// Runs the handshakes of TCP and TLS for a link. The peer keeps its older connection until the hello.
 pub(super) async fn dial_peer(
     transport: &Transport,
     dialer: &mut Dialer<PeerConnection>,
-    address: &str,
     peer: &PeerLink,
-    channel: Channel,
 ) -> io::Result<PeerConnection> {
+    let LinkRole { address, member, .. } = peer.role.borrow().clone();
     let connector = TlsConnector::from(peer.identity.build_peer_client_config(peer.peer_key));
     let name =
         ServerName::try_from(tls::format_key_name(&peer.peer_key)).map_err(io::Error::other)?;
-    let start_attempt = |timeouts| {
-        connect_peer(
-            transport.clone(),
-            (connector.clone(), name.clone()),
-            address.to_owned(),
-            peer.get_member(),
-            timeouts,
-        )
-    };
-    // Only one attempt sends a hello, because each hello replaces the peer's previous connection.
-    let PeerConnection { mut stream, round_trip } = dialer.dial_peer(start_attempt).await?;
+    let client = (connector, name);
+    dialer
+        .dial_peer(|it| {
+            connect_peer(transport.clone(), client.clone(), address.clone(), member, it)
+        })
+        .await
+}
+
+/// Makes a result of [`dial_peer`] the connection of `channel`.
+pub(super) async fn open_channel(
+    transport: &Transport,
+    PeerConnection { mut stream, round_trip }: PeerConnection,
+    peer: &PeerLink,
+    channel: Channel,
+) -> io::Result<PeerConnection> {
     let handshake = async {
         let committee = select_committee(transport, channel);
         let (own_hello, sent_at) = (Hello::new(&committee, channel), Instant::now());

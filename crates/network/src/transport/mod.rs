@@ -11,6 +11,7 @@
 //! |---|---|
 //! | A connection completes its handshake | It replaces any older one; `handle_connected` |
 //! | A connection fails, or is silent for 3 to 4 s and for three round trips | Its queue is discarded; `handle_disconnected`; the dialer reconnects |
+//! | A session is silent for 2 s, and a new connection succeeds meanwhile | The same, and the dialer uses that connection |
 //! | A frame is sent with no connection | The frame is dropped |
 //! | A send queue is full | Frames are dropped until the queue is empty; then `handle_connected` |
 //! | A key becomes pending | Its links connect. Its frames are delivered without a member, and none are sent to it |

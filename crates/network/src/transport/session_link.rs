@@ -102,17 +102,13 @@ impl<H: FrameHandler> Link<H> {
         };
         let shared = Arc::new(SharedSession { peer, channel, peer_ip, state: Mutex::new(state) });
         let _registration = self.transport.0.endpoint.register_session(id, shared.clone());
-        let measurements = self.track_round_trip(
-            round_trip,
-            || shared.state.lock().session.get_silence(),
-            |round_trip| shared.state.lock().session.set_round_trip(round_trip),
-        );
+        let stall = self.detect_stall(|| shared.state.lock().session.get_silence());
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
         tokio::select! {
             biased;
             result = isolate_wakeups(read_records(reader, &shared)) => result,
-            result = isolate_wakeups(measurements) => result,
+            result = isolate_wakeups(stall) => result,
             result = isolate_wakeups(self.announce_standby(&shared)) => result,
             result = self.follow_peer_standby(&shared, queue) => result,
             result = apply_parity(&shared) => result,

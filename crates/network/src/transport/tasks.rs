@@ -76,7 +76,10 @@ impl Transport {
                     let runtime =
                         if channel == Channel::Bulk { caller_runtime } else { io_runtime };
                     let (transport, handler, peer) = (self.clone(), handler.clone(), peer.clone());
-                    tasks.spawn_on(Link { transport, handler, peer, channel }.run(), runtime);
+                    tasks.spawn_on(
+                        Link { transport, handler, peer, channel, replacement: None.into() }.run(),
+                        runtime,
+                    );
                 }
             }
             previous = Some(table);
