@@ -14,6 +14,7 @@ use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, V
 use parking_lot::Mutex;
 
 use crate::NodeConfig;
+use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_replacement::move_next_key;
 use crate::storage::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
@@ -35,6 +36,7 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
+    pub(crate) guard: DirectoryGuard,
     lock: Option<DirectoryLock>,
     /// The last next key that was loaded. If it was not moved, a second rotation overwrites its file.
     rotated_key: Mutex<Option<SecretKey>>,
@@ -184,6 +186,7 @@ impl DataDirectory {
             path: path.to_owned(),
             config,
             genesis,
+            guard: DirectoryGuard::new(path),
             lock: None,
             rotated_key: Mutex::default(),
         })

@@ -2,14 +2,13 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_consensus::{
     LogError, Record, StateRecord, create_replay_filter, decode_log, verify_logged_message,
 };
-use kiravale_ledger::{
-    Disk, FileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog, has_first_format,
-};
+use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker};
 use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
@@ -60,6 +59,7 @@ pub(crate) fn recover_log(
         Recovery::Lost(reason) => Err(reason),
     };
     if let Err(reason) = &records {
+        disk.check_directories()?;
         tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
         log.mark_lost();
     }
@@ -99,14 +99,12 @@ pub(crate) fn upgrade_log(
     Ok(())
 }
 
-/// Allows another conversion if version 0.1.0 was the last to open the ledger, as after a rollback
-/// with its `restore`. It must precede the opening of the ledger.
-pub(crate) fn reset_upgrade_after_rollback(disk: &Disk, data_path: &Path) -> io::Result<()> {
-    if has_first_format(&data_path.join(DataDirectory::LEDGER_DIRECTORY))? {
-        disk.remove_file(&data_path.join(UPGRADE_FILE))?;
-        disk.sync_directory(data_path)?;
-    }
-    Ok(())
+/// Makes `log` report its synced votes to `tracker`.
+pub(crate) fn track_votes(log: &mut VoteLog, tracker: &VoteTracker, committee: Arc<Committee>) {
+    log.track_votes(tracker.clone(), move |parts| {
+        let record = Record::decode(parts.concat().into(), &committee);
+        matches!(record, Ok(Record::State(StateRecord::Message(it))) if it.get_vote().is_some())
+    });
 }
 
 /// Returns whether the log shows that the validator has run with a vote, in `committee` or later.

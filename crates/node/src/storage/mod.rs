@@ -1,6 +1,7 @@
 //! The data directory, and the threads that write the ledger and the vote log.
 
 pub mod data_directory;
+pub mod directory_guard;
 pub mod directory_lock;
 pub mod identity_files;
 pub mod key_replacement;

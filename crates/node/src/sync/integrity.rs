@@ -316,6 +316,8 @@ impl Scrubber<'_> {
         let context = self.repairer.context;
         while self.watch_at <= deadline {
             context.sleep_until(self.watch_at)?;
+            // An idle validator writes nothing, and so would not notice a replaced directory.
+            context.identity_files.lock().disk.check_directories()?;
             self.watcher.check_changes().map_err(io::Error::other)?;
             self.watcher.get_handler().report = None;
             self.startup_report.take_if(|_| context.core.get_status().phase == Phase::Voting);

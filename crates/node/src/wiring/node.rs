@@ -152,11 +152,13 @@ fn describe_failure(error: &anyhow::Error) -> String {
 }
 
 fn start_instance(environment: &Environment) -> Result<Instance> {
-    environment.directory.lock_subdirectories()?;
-    let instance = Instance::start(environment)?;
-    // It has created the missing ones.
-    environment.directory.lock_subdirectories()?;
-    Ok(instance)
+    environment.directory.guard.guard_recovery(&environment.disk, || {
+        environment.directory.lock_subdirectories()?;
+        let instance = Instance::start(environment)?;
+        // It has created the missing ones.
+        environment.directory.lock_subdirectories()?;
+        Ok(instance)
+    })
 }
 
 /// Replaces each failed or retired instance with a new one, until [`Command::Stop`]. Nothing in memory

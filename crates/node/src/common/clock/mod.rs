@@ -128,6 +128,7 @@ impl WallClock {
     /// `client` confirm. It never returns.
     pub(crate) async fn track_steps(
         self: Arc<Self>,
+        disk: Disk,
         data_directory: PathBuf,
         key: StorageKey,
         client: Client,
@@ -136,7 +137,8 @@ impl WallClock {
         loop {
             let (path, filter, key) =
                 (data_directory.join(FILE_NAME), *self.filter.lock(), key.clone());
-            let result = spawn_blocking(move || store_filter(&path, filter, &key)).await;
+            let disk = disk.clone();
+            let result = spawn_blocking(move || store_filter(&disk, &path, filter, &key)).await;
             if let (true, Ok(Err(error))) = (was_stored, &result) {
                 tracing::warn!(%error, "cannot write {FILE_NAME}");
             }
@@ -201,10 +203,10 @@ fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
 }
 
 /// Writes `filter` unless the file at `path` is valid and has nearly its origin.
-fn store_filter(path: &Path, filter: StepFilter, key: &StorageKey) -> io::Result<()> {
+fn store_filter(disk: &Disk, path: &Path, filter: StepFilter, key: &StorageKey) -> io::Result<()> {
     let change_ms = load_filter(path, key).map(|it| it.origin_ms.abs_diff(filter.origin_ms));
     if change_ms.is_some_and(|change_ms| change_ms <= MAX_UNSTORED_CHANGE_MS) {
         return Ok(());
     }
-    Disk::default().replace_file(path, format_json(&ClockFile::new(filter, key)?).as_bytes())
+    disk.replace_file(path, format_json(&ClockFile::new(filter, key)?).as_bytes())
 }

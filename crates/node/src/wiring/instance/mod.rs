@@ -85,7 +85,6 @@ impl Instance {
         let runtime = build_runtime("api")?;
         let runtime_handle = runtime.handle().clone();
         let _runtime_context = runtime_handle.enter();
-        let identity_disk = disk.pin_directories(&[&directory.path])?;
         let (ledger, keys) = open_ledger(environment, &runtime)?;
         let (committee, state) = (ledger.get_committee().clone(), ledger.get_chain_state());
         let key = &keys.secret;
@@ -137,7 +136,7 @@ impl Instance {
             directory.config.get_uplink_mbit_s(),
         );
         let reader = ledger.get_reader();
-        let trade_index = open_trade_index(directory, &keys.storage)?;
+        let trade_index = open_trade_index(disk, directory, &keys.storage)?;
         let (_, membership) = watch::channel(Arc::new(OwnMembership {
             committee: committee.clone(),
             key: key.clone(),
@@ -188,6 +187,7 @@ impl Instance {
         let quorum_client = create_quorum_client(consortium.clone(), key, &directory.config)?;
         instance.catch_up_runtime.spawn(api.clone().query_latest_heads(quorum_client));
         tokio::spawn(clock.clone().track_steps(
+            disk.clone(),
             directory.path.clone(),
             keys.storage.clone(),
             client.clone(),
@@ -254,7 +254,7 @@ impl Instance {
             reader,
             trade_index,
             identity_files: IdentityFiles {
-                disk: identity_disk,
+                disk: disk.clone(),
                 data_directory: directory.path.clone(),
                 genesis: directory.genesis.clone(),
                 is_log_upgraded: is_log_upgraded(&directory.path)?,

@@ -21,9 +21,7 @@ use crate::DataDirectory;
 use crate::common::membership::create_client;
 use crate::peers::discovery::SetDiscovery;
 use crate::storage::data_directory::OwnKeys;
-use crate::storage::log_recovery::{
-    has_earlier_start, recover_log, reset_upgrade_after_rollback, upgrade_log,
-};
+use crate::storage::log_recovery::{has_earlier_start, recover_log, track_votes, upgrade_log};
 
 /// After this time without a later set, the start fails with [`MissingSetChange`].
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,7 +34,6 @@ pub(super) fn open_ledger(
 ) -> Result<(Ledger, OwnKeys)> {
     let Environment { directory, disk, monitor, .. } = environment;
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
-    reset_upgrade_after_rollback(disk, &directory.path)?;
     let mut committee = try_load_committee(&path, directory.load_log_committee())
         .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
     let open = |mut committee: Arc<Committee>| loop {
@@ -85,12 +82,13 @@ pub(super) fn open_ledger(
 }
 
 pub(super) fn open_trade_index(
+    disk: &Disk,
     directory: &DataDirectory,
     key: &StorageKey,
 ) -> Result<Arc<TradeIndex>> {
     let path = directory.path.join(DataDirectory::TRADE_INDEX_DIRECTORY);
     TradeIndex::open(&path, key.clone(), TradeIndex::DEFAULT_RECENT_COUNT)
-        .map(Arc::new)
+        .map(|index| Arc::new(index.bind_to_disk(disk.clone())))
         .with_context(|| format!("cannot open the trade index in {}", path.display()))
 }
 
@@ -115,9 +113,11 @@ pub(super) fn open_vote_log(
     }
     match recover_log(disk, &directory.path, committee, keys, committed_cut) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
-        result => result
-            .map(Some)
-            .with_context(|| format!("cannot open the vote log in {}", path.display())),
+        Err(error) => Err(error).context(format!("cannot open the vote log in {}", path.display())),
+        Ok((mut log, records)) => {
+            track_votes(&mut log, &directory.guard.vote_tracker, committee.clone());
+            Ok(Some((log, records)))
+        }
     }
 }
 

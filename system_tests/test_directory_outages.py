@@ -1,0 +1,170 @@
+"""State directories that disappear and return, on more than f of four validators."""
+
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import pytest
+
+from system_tests.support import Devnet, wait_until
+
+OUTAGE_MESSAGE = 'see "A missing directory" in docs/runbooks.md'
+VALIDATORS = (0, 1, 2, 3)
+AFFECTED = (2, 3)
+
+
+@pytest.fixture
+def devnet(new_devnet: Devnet) -> Devnet:
+    for validator in VALIDATORS:
+        new_devnet.wait_until_voting(validator)
+    return new_devnet
+
+
+def read_files(path: Path) -> dict[Path, bytes | None]:
+    return {
+        entry.relative_to(path): entry.read_bytes() if entry.is_file() else None
+        for entry in path.rglob("*")
+    }
+
+
+def get_side_path(devnet: Devnet, name: str, validator: int) -> Path:
+    return devnet.working_directory / f"{name}-{validator}"
+
+
+def create_substitute(devnet: Devnet, validator: int, name: str, content: str) -> None:
+    path = get_side_path(devnet, "substitute", validator)
+    if content == "empty":
+        path.mkdir()
+    elif content != "absent":
+        with devnet.pause_validators(validator):
+            shutil.copytree(devnet.get_data_directory(validator) / name, path)
+
+
+def exchange_directory(devnet: Devnet, validator: int, name: str, old: str, new: str) -> None:
+    """Moves the state directory `name` to the side path `old`, and the side path `new` to it."""
+    path = devnet.get_data_directory(validator) / name
+    old_path, new_path = (get_side_path(devnet, side, validator) for side in (old, new))
+    for source, destination in ((path, old_path), (new_path, path)):
+        if source.exists():
+            source.rename(destination)
+
+
+@contextmanager
+def expect_outage(devnet: Devnet, *validators: int) -> Iterator[None]:
+    """Waits, on exit, until two recoveries of each validator have failed."""
+    yield
+    paths = [devnet.path / f"logs/validator-{validator}.log" for validator in validators]
+    wait_until(
+        lambda: all(path.read_text().replace("\\", "").count(OUTAGE_MESSAGE) >= 2 for path in paths)
+    )
+
+
+def check_recovery(devnet: Devnet, entry: dict[str, object]) -> None:
+    """Asserts that all validators vote and hold `entry`, and that none has voted twice."""
+    for validator in VALIDATORS:
+        devnet.wait_until_voting(validator)
+        options = [f"--position={entry['position']}", f"--validator={validator}"]
+        assert devnet.run_json_command("get", *options)["entry"] == entry
+    assert devnet.run_json_command("evidence", "list") == []
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "validators"),
+    [
+        ("vote-log", "absent", AFFECTED),
+        ("vote-log", "empty", VALIDATORS),
+        ("vote-log", "older copy", AFFECTED),
+        ("vote-log", "current copy", AFFECTED),
+        ("ledger", "empty", VALIDATORS),
+        ("ledger", "older copy", AFFECTED),
+        ("ledger/segments", "absent", VALIDATORS),
+        ("", "empty", AFFECTED),
+        ("", "older copy", VALIDATORS),
+    ],
+)
+def test_commits_resume_after_an_outage_and_its_substitute_is_unchanged(
+    devnet: Devnet, name: str, content: str, validators: tuple[int, ...]
+) -> None:
+    entry = devnet.submit_record("LC-1", "issued")["entry"]
+    for validator in validators:
+        create_substitute(devnet, validator, name, content)
+    if content == "older copy":
+        entry = devnet.submit_record("LC-1", "amended")["entry"]
+    paths = [get_side_path(devnet, "substitute", validator) for validator in validators]
+    expected_files = [path.exists() and read_files(path) for path in paths]
+    with expect_outage(devnet, *validators):
+        for validator in validators:
+            exchange_directory(devnet, validator, name, "original", "substitute")
+    for validator in validators:
+        exchange_directory(devnet, validator, name, "substitute", "original")
+    check_recovery(devnet, entry)
+    assert [path.exists() and read_files(path) for path in paths] == expected_files
+    for validator in validators:
+        assert "is lost" not in (devnet.path / f"logs/validator-{validator}.log").read_text()
+        assert not (devnet.get_data_directory(validator) / "damage.json").exists()
+
+
+@pytest.mark.parametrize("content", ["absent", "older copy"])
+@pytest.mark.parametrize("name", ["vote-log", "ledger"])
+def test_validators_that_start_during_an_outage_return_to_their_directories(
+    devnet: Devnet, name: str, content: str
+) -> None:
+    for validator in AFFECTED:
+        create_substitute(devnet, validator, name, content)
+    # Both validators vote for this record, so their peers can show that the copies are old.
+    with devnet.pause_validators(1):
+        entry = devnet.submit_record("LC-1", "issued")["entry"]
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            devnet.stop_devnet_validator(validator)
+            exchange_directory(devnet, validator, name, "original", "substitute")
+        for validator in AFFECTED:
+            stack.enter_context(devnet.run_validator(validator))
+        phase, count = ("rejoining", 2) if name == "vote-log" else ("voting", 4)
+        script = "kiravale status --json || true"
+        wait_until(lambda: devnet.run_script(script).count(f'"{phase}"') == count)
+        for validator in AFFECTED:
+            exchange_directory(devnet, validator, name, "substitute", "original")
+        check_recovery(devnet, entry)
+
+
+def test_log_that_returns_after_a_rejoin_is_discarded(devnet: Devnet) -> None:
+    path = devnet.stop_devnet_validator(3) / "vote-log"
+    outdated_logs = {log.with_suffix(".damaged"): log.read_bytes() for log in path.glob("*.log")}
+    exchange_directory(devnet, 3, "vote-log", "original", "substitute")
+    with devnet.run_validator(3):
+        devnet.wait_until_voting(3)
+        with devnet.pause_validators(1):
+            entry = devnet.submit_record("LC-1", "needs the vote of validator 3")["entry"]
+        exchange_directory(devnet, 3, "vote-log", "substitute", "original")
+        check_recovery(devnet, entry)
+    assert {log: log.read_bytes() for log in path.glob("*.damaged")} == outdated_logs
+
+
+def test_log_that_is_deleted_and_copied_back_is_accepted_only_with_its_last_vote(
+    devnet: Devnet,
+) -> None:
+    path = devnet.get_data_directory(3) / "vote-log"
+    create_substitute(devnet, 3, "vote-log", "older copy")
+    with devnet.pause_validators(1):
+        entry = devnet.submit_record("LC-1", "needs the vote of validator 3")["entry"]
+    with expect_outage(devnet, 3), devnet.pause_validators(3):
+        shutil.copytree(path, get_side_path(devnet, "original", 3))
+        shutil.rmtree(path)
+        get_side_path(devnet, "substitute", 3).rename(path)
+    exchange_directory(devnet, 3, "vote-log", "substitute", "original")
+    check_recovery(devnet, entry)
+    assert "is lost" not in (devnet.path / "logs/validator-3.log").read_text()
+
+
+def test_validator_whose_log_is_gone_rejoins_at_its_restart(devnet: Devnet) -> None:
+    entry = devnet.submit_record("LC-1", "issued")["entry"]
+    with expect_outage(devnet, 3):
+        exchange_directory(devnet, 3, "vote-log", "original", "substitute")
+    assert "vote-log" not in os.listdir(devnet.stop_devnet_validator(3))
+    with devnet.run_validator(3):
+        check_recovery(devnet, entry)
+        with devnet.pause_validators(1):
+            devnet.submit_record("LC-1", "needs the vote of validator 3")
