@@ -4,14 +4,17 @@ import json
 import socket
 from typing import Any
 
-from system_tests.support import Devnet, wait_until
+from system_tests.support import SDK_PYTHON, Devnet, wait_until
 
 
 def wait_for_evidence(devnet: Devnet) -> Any:
     """Returns the offline verdict on the only evidence entry."""
     (conviction,) = wait_until(lambda: devnet.run_json_command("evidence", "list"))
     devnet.run_script(f"kiravale evidence get --position {conviction['position']} --output e.json")
-    return devnet.run_json_command("verify", "e.json")
+    verdict = devnet.run_json_command("verify", "e.json")
+    output = devnet.run_command(SDK_PYTHON, "-m", "kiravale", "verify", "e.json", "--json")
+    assert json.loads(output) == verdict
+    return verdict
 
 
 def test_a_replica_that_signs_a_false_history_is_flagged(new_devnet: Devnet) -> None:

@@ -37,6 +37,7 @@ from kiravale.evidence import (
     ConflictingBatches,
     ConflictingVotes,
     Evidence,
+    FalseAbsence,
     FalseResponse,
     Incarnation,
     InvalidBatch,
@@ -52,6 +53,7 @@ from kiravale.receipt import (
     Content,
     EntryContent,
     FalseRead,
+    MemberRequestQuery,
     OmittedEntry,
     RangeContent,
     Receipt,
@@ -455,6 +457,37 @@ def generate_read_evidence() -> Vectors:
     }.items()
 
 
+def generate_absence_evidence() -> Vectors:
+    """Bank 0 has registered the key `late`, which has signed the omitted record."""
+    registration = b"\1\0\0" + encode_binary("Bank 0") + get_public_key("late") + bytes(64)
+    proof = certify_request(build_request(registration, "g0", kind=EntryKind.GOVERNANCE), 1)
+
+    def build_evidence(
+        member: str, author: str, *member_proof: CommitCertificate, **changes: Any
+    ) -> Evidence:
+        record = certify_request(build_request(author=author, **changes))
+        query = MemberRequestQuery(member, build_request().envelope.request_id)
+        receipt = Receipt(bytes(32), record.head, SearchContent(query, 0, 7, (), ()))
+        signed = SignedReceipt(
+            receipt, get_public_key("v2"), sign_statement("v2", RECEIPT_TAG, receipt)
+        )
+        read = FalseRead(signed, OmittedEntry.from_certificate(record))
+        return accuse(FalseAbsence(FalseResponse(read, None), member_proof))
+
+    second_proof = certify_request(proof.entry.request, 2)
+    yield from {
+        "valid/evidence-absence-genesis-key": build_evidence("Bank 0", "c0"),
+        "valid/evidence-absence-registered-key": build_evidence("Bank 0", "late", proof),
+        "invalid/evidence-absence-without-proof": build_evidence("Bank 0", "late"),
+        "invalid/evidence-absence-other-member": build_evidence("Bank 1", "late", proof),
+        "invalid/evidence-absence-other-id": build_evidence("Bank 0", "c0", request_id=UUID(int=1)),
+        "invalid/evidence-absence-governance-entry": build_evidence(
+            "Bank 0", "g0", kind=EntryKind.GOVERNANCE
+        ),
+        "invalid/evidence-absence-two-heads": build_evidence("Bank 0", "late", proof, second_proof),
+    }.items()
+
+
 def write_vectors(output_directory: Path) -> None:
     vectors = [
         ("genesis", GENESIS),
@@ -464,6 +497,7 @@ def write_vectors(output_directory: Path) -> None:
         *generate_vote_evidence(),
         *generate_batch_evidence(),
         *generate_read_evidence(),
+        *generate_absence_evidence(),
     ]
     for directory in output_directory.glob("*/"):
         shutil.rmtree(directory)

@@ -98,15 +98,15 @@ def _verify_evidence(
     if arguments.certificate_output or arguments.payload_output:
         raise FormatError(f'"{arguments.file}" is evidence, which has no certificate or payload')
     try:
-        member = evidence.verify(consortium)
+        name = evidence.verify(consortium)
     except VerificationError as error:
         raise type(error)(f'evidence "{arguments.file}" is not valid: {error}') from None
+    is_replica = evidence.find_auditor(consortium) is not None
+    server, role = ("replica", "auditor") if is_replica else ("validator", "member")
     if not arguments.json:
-        return f"valid evidence: {describe_evidence(evidence, member)}"
+        return f"valid evidence: {describe_evidence(evidence, server, name)}"
     offense = evidence.get_offense_name()
-    return json.dumps(
-        {"accused": evidence.accused.hex(), "member": member, "offense": offense}, indent=2
-    )
+    return json.dumps({"accused": evidence.accused.hex(), role: name, "offense": offense}, indent=2)
 
 
 def _verify_certificate(

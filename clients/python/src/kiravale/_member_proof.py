@@ -12,7 +12,8 @@ from kiravale.request import Entry, EntryKind
 _PROPOSE, _APPROVE = bytes([1, 0]), bytes([1, 1])
 #: The variant indexes of actions. Each begins with a name, and those that register a key continue
 #: with that key.
-_REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _ADD_VALIDATOR, _REMOVE_VALIDATOR = 0, 2, 4, 5
+_REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _REMOVE_VALIDATOR = 0, 2, 5
+_ADDITIONS = (4, 13)
 
 
 class MemberProofVerifier:
@@ -49,7 +50,7 @@ class MemberProofVerifier:
             proposal_id = compute_hash("kiravale/governance-proposal/v1", position + body)
             self._proposals[proposal_id] = (body, signer, {signer})
             variant, member, key = decode_action(body)
-            if key and variant != _ADD_VALIDATOR and member == signer:
+            if key and variant not in _ADDITIONS and member == signer:
                 self._execute_action(body, committee)
         else:
             action, _, approvals = self._proposals[body]
@@ -70,5 +71,5 @@ def decode_action(action: bytes) -> tuple[int, str, bytes | None]:
     """Returns the variant index, the name, and the client or governance key that it registers."""
     reader = ByteReader(action)
     variant, name = reader.read_integer(1), get_codec(str).read_value(reader)
-    has_key = variant in (_REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, _ADD_VALIDATOR)
+    has_key = variant in (_REGISTER_CLIENT, _REPLACE_GOVERNANCE_KEY, *_ADDITIONS)
     return variant, name, reader.read_bytes(32) if has_key else None

@@ -62,11 +62,9 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
     return "\n".join([format_fields(fields), *_format_payload_preview(entry.request.payload)])
 
 
-def describe_evidence(evidence: Evidence, member: str) -> str:
-    offense, key = evidence.offense, evidence.accused.hex()
-    text = (
-        f"the validator of {escape_text(member)}, with key {key}, {_OFFENSE_TEXTS[type(offense)]}"
-    )
+def describe_evidence(evidence: Evidence, server: str, name: str) -> str:
+    offense, key = evidence.get_statements(), evidence.accused.hex()
+    text = f"the {server} of {escape_text(name)}, with key {key}, {_OFFENSE_TEXTS[type(offense)]}"
     positions = offense.read.get_disputed_range() if isinstance(offense, FalseResponse) else None
     return f"{text} at positions {positions[0]} to {positions[-1]}" if positions else text
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from hashlib import sha256
 from typing import Annotated, NamedTuple
 
+from kiravale.certificate import CommitCertificate
 from kiravale.committee import VOTE_TAG, CertifiedHead, Vote, VoteKind
 from kiravale.consortium import Consortium
 from kiravale.crypto import is_valid_signature, verify_statement
@@ -22,7 +23,7 @@ from kiravale.encoding import (
     encode_binary,
 )
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
-from kiravale.receipt import FalseRead
+from kiravale.receipt import FalseRead, MemberRequestQuery, SearchContent
 from kiravale.request import MAX_PAYLOAD_BYTES, read_submitted_envelope
 
 BATCH_TAG = "kiravale/batch/v1"
@@ -128,9 +129,11 @@ class FalseResponse:
     read: FalseRead
     recent_head: CertifiedHead | None
 
-    def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
+    def is_proven(
+        self, consortium: Consortium, accused: bytes, signer_member: str | None = None
+    ) -> bool:
         receipt = self.read.receipt
-        if receipt.signer != accused or not self.read.is_faulty(consortium):
+        if receipt.signer != accused or not self.read.is_faulty(consortium, signer_member):
             return False
         if self.recent_head:
             if self.recent_head.header.compute_hash() != receipt.body.recent_head:
@@ -139,12 +142,31 @@ class FalseResponse:
         return True
 
 
-Offense = ConflictingVotes | ConflictingBatches | InvalidBatch | FalseResponse
+@dataclass(frozen=True)
+class FalseAbsence:
+    response: FalseResponse
+    member_proof: tuple[CommitCertificate, ...]
+
+    def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
+        content, omitted = self.response.read.receipt.body.content, self.response.read.omitted
+        if not (
+            omitted
+            and isinstance(content, SearchContent)
+            and isinstance(content.query, MemberRequestQuery)
+            and all(it.head == self.member_proof[0].head for it in self.member_proof)
+        ):
+            return False
+        member = consortium.add_member_proof(omitted.envelope.client, self.member_proof)
+        return self.response.is_proven(consortium, accused, member)
+
+
+Offense = ConflictingVotes | ConflictingBatches | InvalidBatch | FalseResponse | FalseAbsence
 _OFFENSE_CODEC = VariantCodec(
     conflicting_votes=ConflictingVotes,
     conflicting_batches=ConflictingBatches,
     invalid_batch=InvalidBatch,
     false_response=FalseResponse,
+    false_absence=FalseAbsence,
 )
 
 
@@ -155,11 +177,20 @@ class Evidence:
     accused: PublicKey
     offense: Annotated[Offense, _OFFENSE_CODEC]
 
+    def get_statements(self) -> Offense:
+        """Returns `offense` without a member proof."""
+        return self.offense.response if isinstance(self.offense, FalseAbsence) else self.offense
+
     def get_offense_name(self) -> str:
-        return _OFFENSE_CODEC.get_name(self.offense)
+        return _OFFENSE_CODEC.get_name(self.get_statements())
+
+    def find_auditor(self, consortium: Consortium) -> str | None:
+        """Returns the auditor of the genesis file whose key is accused."""
+        auditors = consortium.genesis.auditors
+        return next((it.name for it in auditors if it.public_key == self.accused), None)
 
     def verify(self, consortium: Consortium) -> str:
-        """Returns the name of the faulty member.
+        """Returns the name of the faulty member, or of the auditor of a faulty replica.
 
         It raises `UnknownValidatorSetError` if a later validator-set change could decide the
         verdict, and otherwise `VerificationError` if this proves no fault.
@@ -176,7 +207,11 @@ class Evidence:
             for validator in committee.validators:
                 if validator.public_key == self.accused:
                     return validator.member
-        raise UnknownValidatorSetError(f"key {self.accused.hex()} is in no known validator set")
+        if auditor := self.find_auditor(consortium):
+            return auditor
+        raise UnknownValidatorSetError(
+            f"the holder of key {self.accused.hex()} is faulty, but is in no known validator set"
+        )
 
 
 def _verify_statements(

@@ -47,11 +47,20 @@ class RequestQuery:
 
 
 @dataclass(frozen=True)
+class MemberRequestQuery:
+    member: str
+    request_id: UUID
+
+
+@dataclass(frozen=True)
 class SearchContent:
     """The claim that `positions` lists every match from `start` to `end` (excluded)."""
 
     query: Annotated[
-        RequestQuery | str | None, VariantCodec(request=RequestQuery, trade=str, governance=None)
+        RequestQuery | str | MemberRequestQuery | None,
+        VariantCodec(
+            request=RequestQuery, trade=str, governance=None, member_request=MemberRequestQuery
+        ),
     ]
     start: U64
     end: U64
@@ -61,10 +70,12 @@ class SearchContent:
     def is_proven(self, entry_count: int, tree_root: bytes) -> bool:
         return all(entry.is_proven(entry_count, tree_root) for entry in self.entries)
 
-    def is_match(self, envelope: Envelope) -> bool:
+    def is_match(self, envelope: Envelope, signer_member: str | None = None) -> bool:
         if self.query is None:
             return envelope.kind in (EntryKind.GOVERNANCE, EntryKind.SET_CHANGE)
-        keys = (RequestQuery(envelope.client, envelope.request_id), envelope.trade_id)
+        keys = [RequestQuery(envelope.client, envelope.request_id), envelope.trade_id]
+        if signer_member is not None:
+            keys.append(MemberRequestQuery(signer_member, envelope.request_id))
         return envelope.kind < EntryKind.HANDOVER and self.query in keys
 
 
@@ -124,12 +135,12 @@ class OmittedEntry:
             certificate.head,
         )
 
-    def contradicts(self, search: SearchContent) -> bool:
+    def contradicts(self, search: SearchContent, signer_member: str | None = None) -> bool:
         """Does not verify the votes of `head`."""
         leaf = hash_leaf(self.height, self.timestamp, self.envelope, self.signature)
         content, header = EntryContent(self.position, leaf, self.merkle_path), self.head.header
         return (
-            search.is_match(self.envelope)
+            search.is_match(self.envelope, signer_member)
             and search.start <= self.position < search.end
             and self.position not in search.positions
             and content.is_proven(header.entry_count, header.tree_root)
@@ -155,9 +166,10 @@ class FalseRead:
                     return range(disputed.position, disputed.position + 1)
         return range(0)
 
-    def is_faulty(self, consortium: Consortium) -> bool:
+    def is_faulty(self, consortium: Consortium, signer_member: str | None = None) -> bool:
         """Returns whether this proves the receipt's signer faulty.
 
+        `signer_member` is the proven member of the signer of `omitted`.
         It raises `VerificationError` if the signature is invalid, and `UnknownValidatorSetError`
         if the verdict is undecided.
         """
@@ -169,7 +181,9 @@ class FalseRead:
             return True
         if not omitted or not isinstance(receipt.content, SearchContent):
             return False
-        return omitted.contradicts(receipt.content) and _is_committed(omitted.head, consortium)
+        return omitted.contradicts(receipt.content, signer_member) and _is_committed(
+            omitted.head, consortium
+        )
 
 
 def _is_committed(head: CertifiedHead, consortium: Consortium) -> bool:
