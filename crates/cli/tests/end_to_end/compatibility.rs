@@ -130,6 +130,14 @@ async fn resume_cluster(release: &str) -> Result<()> {
         assert_certified_positions(&workspace, &cluster).await?;
         workspace.run_command(&add_connection(SUBMIT, "registered"));
     }
+    // An earlier file has no parity slots, so the start rotates it.
+    for validator in VALIDATORS {
+        let path = cluster.get_directory().get_data_directory(validator);
+        let path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+        let paths = fs::read_dir(path)?.map(|entry| entry.unwrap().path());
+        let newest_path = paths.filter(|it| it.extension() == Some("log".as_ref())).max().unwrap();
+        assert!(fs::read(newest_path)?.starts_with(b"KVVOTES\x03"));
+    }
 
     let original_positions = ["genesis-key", "registered-key"].map(|name| {
         let arguments = format!("verify certificates/{name}.json {GENESIS}");
