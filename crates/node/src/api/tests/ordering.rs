@@ -144,6 +144,12 @@ async fn buffered_calls_that_retry_at_once_can_skip_a_failed_record() {
     assert_eq!(positions, Vec::from_iter((0..599).map(Some)));
 }
 
+/// Returns whether `message` is the envelope of `request_id`, and not one that names it as `after`.
+fn is_envelope(message: &[u8], key: &SecretKey, request_id: RequestId) -> bool {
+    let fields = [&key.get_public_key().0[..], &request_id.0].concat();
+    message.windows(fields.len()).any(|it| it == fields)
+}
+
 /// Never signs the request with `blocked_id`.
 struct BlockingSigner {
     key: SecretKey,
@@ -156,7 +162,7 @@ impl Signer for BlockingSigner {
     }
 
     fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
-        let is_blocked = message.windows(size_of::<RequestId>()).any(|it| it == self.blocked_id.0);
+        let is_blocked = is_envelope(message, &self.key, self.blocked_id);
         if is_blocked { Box::pin(pending()) } else { self.key.sign_message(message) }
     }
 }
@@ -237,9 +243,7 @@ impl Signer for InvalidSigner {
     }
 
     fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
-        // In an envelope the id follows the client's key.
-        let fields = [&self.get_public_key().0[..], &self.invalid_id.0].concat();
-        let is_invalid = message.windows(fields.len()).any(|it| it == fields)
+        let is_invalid = is_envelope(message, &self.key, self.invalid_id)
             && self.invalid_count.fetch_sub(1, Ordering::Relaxed) > 0;
         self.key.sign_message(if is_invalid { b"" } else { message })
     }
@@ -331,7 +335,7 @@ impl Signer for UnreliableSigner {
     }
 
     fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>> {
-        let is_signed = |id: &RequestId| message.windows(id.0.len()).any(|it| it == id.0);
+        let is_signed = |&id: &RequestId| is_envelope(message, &self.key, id);
         let is_record = self.request_ids.iter().any(is_signed);
         let fault_index = is_record.then(|| self.generator.lock().random_range(0..16));
         Box::pin(async move {
