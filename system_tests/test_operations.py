@@ -66,6 +66,8 @@ def test_a_snapshot_of_a_running_validator_restores(devnet: Devnet) -> None:
     path = devnet.stop_devnet_validator(3)
     restore = ["restore", f"--data-directory={path}", "--key=snapshot/validator.key"]
     assert "ledger to replace" in devnet.run_failing_command(*restore, f"--backup={path}")
+    devnet.run_failing_command(*restore, "--backup=snapshot", expected_code=6)
+    restore.append("--accept-prefix")
     for options in [
         ["--backup=snapshot/ledger"],
         ["--backup=snapshot/ledger", "--genesis=snapshot/genesis.json"],

@@ -111,6 +111,8 @@ fn main() -> ExitCode {
                 verify::Undecided::EXIT_CODE.into()
             } else if error.is::<audit::IncompleteAudit>() {
                 audit::IncompleteAudit::EXIT_CODE.into()
+            } else if error.is::<kiravale_node::UnknownEnd>() {
+                kiravale_node::UnknownEnd::EXIT_CODE.into()
             } else {
                 ExitCode::FAILURE
             }

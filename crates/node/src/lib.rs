@@ -22,11 +22,11 @@ pub use common::faults::FaultSettings;
 pub use common::process_limits::raise_open_file_limit;
 pub use monitoring::serve_plain_http;
 pub use operator::backup::{
-    ConfigSource, RestoreReport, check_ledger_complete, create_backup, is_finished_backup,
-    restore_backup,
+    BackupReport, ConfigSource, RestoreReport, create_backup, restore_backup,
 };
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
 pub use operator::reconstruction::reconstruct_vote_log;
+pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
 pub use storage::data_directory::{DataDirectory, init_data_directory};
 pub use storage::directory_lock::DirectoryLock;
 pub use wiring::node::Node;

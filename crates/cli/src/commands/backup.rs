@@ -6,9 +6,12 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use kiravale_node::{ConfigSource, DataDirectory, RestoreReport, create_backup, restore_backup};
+use kiravale_node::{
+    BackupReport, ConfigSource, DataDirectory, RestoreReport, create_backup, restore_backup,
+};
 use kiravale_types::key_file::read_key_file;
 
+use super::stored_history::{PrefixArgument, print_warnings};
 use crate::output::{create_byte_progress_bar, print_line, quote_path};
 
 #[derive(clap::Args)]
@@ -22,6 +25,8 @@ pub struct BackupArguments {
     /// The most to read per second, so that the validator's disk stays responsive
     #[arg(long, value_name = "MB", default_value = "200")]
     max_mb_s: NonZeroU32,
+    #[command(flatten)]
+    prefix: PrefixArgument,
 }
 
 #[derive(clap::Args)]
@@ -38,11 +43,19 @@ pub struct RestoreArguments {
     /// The genesis file, if neither the backup nor the data directory has one
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
+    #[command(flatten)]
+    prefix: PrefixArgument,
 }
 
 pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
     let create_handler = || create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
-    let header = create_backup(&arguments.data_directory, &arguments.output, create_handler)?;
+    let BackupReport { header, warnings } = create_backup(
+        &arguments.data_directory,
+        &arguments.output,
+        arguments.prefix.accept_prefix,
+        create_handler,
+    )?;
+    print_warnings(&warnings);
     print_line(format_args!(
         "The backup holds {} verified entries, up to height {}. It does not hold the validator's key.",
         header.entry_count, header.height
@@ -52,24 +65,16 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
-    let RestoreReport {
-        header,
-        omitted_entry_count,
-        replaced_paths,
-        config_source,
-        is_role_unknown,
-    } = restore_backup(
-        backup,
-        path,
-        key.as_ref(),
-        arguments.genesis.as_deref(),
-        create_progress_handler(f64::INFINITY),
-    )?;
-    if omitted_entry_count > 0 {
-        print_line(format_args!(
-            "The snapshot lacks its last {omitted_entry_count} certified entries, which were not synced. The validator fetches them from its peers."
-        ))?;
-    }
+    let RestoreReport { header, warnings, replaced_paths, config_source, is_role_unknown } =
+        restore_backup(
+            backup,
+            path,
+            key.as_ref(),
+            arguments.genesis.as_deref(),
+            arguments.prefix.accept_prefix,
+            create_progress_handler(f64::INFINITY),
+        )?;
+    print_warnings(&warnings);
     for path in replaced_paths {
         print_line(format_args!(
             "The earlier state is in {}. Never move its vote log back.",

@@ -53,8 +53,7 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
 
 fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
     let output = arguments.record.open_output()?;
-    let genesis = &arguments.source.connection.credentials.genesis;
-    let selection = Selection::search_history(path, genesis, |entry| {
+    let selection = Selection::search_history(path, &arguments.source, |entry| {
         arguments.position == Some(entry.position.0)
             || arguments.request_id == Some(entry.request.get_key().request_id)
     })?;

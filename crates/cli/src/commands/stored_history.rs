@@ -7,11 +7,11 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow};
 use clap::builder::ArgPredicate;
 use kiravale_client::Consortium;
-use kiravale_ledger::{Corruption, IdQuery, LedgerBlock, LedgerScanner, ScanError};
-use kiravale_node::DataDirectory;
+use kiravale_ledger::{Corruption, IdQuery, LedgerBlock, LedgerScanner, ScanError, TornWrites};
+use kiravale_node::{DataDirectory, StoredLedger};
 use kiravale_types::archive::{ArchiveReader, RootMismatch, VerifiedArchive};
 use kiravale_types::merkle::{Frontier, PathCollector};
 use kiravale_types::{
@@ -19,7 +19,6 @@ use kiravale_types::{
     Request, RequestKey,
 };
 
-use super::GenesisArgument;
 use super::connection::ConnectionArguments;
 use crate::output::create_byte_progress_bar;
 
@@ -27,12 +26,22 @@ use crate::output::create_byte_progress_bar;
 #[derive(clap::Args)]
 // clap cannot make a flattened argument optional, so `--from` supplies a `--key` that is never read.
 #[command(mut_arg("key", |key| key.required(false).default_value_if("from", ArgPredicate::IsPresent, "unused")))]
+#[command(mut_arg("accept_prefix", |flag| flag.requires("from")))]
 pub struct SourceArguments {
     #[command(flatten)]
     pub connection: ConnectionArguments,
     /// Read this archive, backup or data directory instead of calling validators. It needs no key
     #[arg(long, value_name = "PATH", conflicts_with_all = ["validator", "replica", "linearizable"])]
     pub from: Option<PathBuf>,
+    #[command(flatten)]
+    prefix: PrefixArgument,
+}
+
+#[derive(clap::Args)]
+pub struct PrefixArgument {
+    /// Use a stored ledger that may lack its last certified entries, such as a snapshot, instead of exiting with status 6
+    #[arg(long)]
+    pub accept_prefix: bool,
 }
 
 /// The entries that a search selected from verified history, and what their certificates need.
@@ -51,10 +60,10 @@ pub struct Selection {
 impl Selection {
     pub(super) fn search_history(
         path: &Path,
-        genesis: &GenesisArgument,
+        source: &SourceArguments,
         is_match: impl Fn(&Entry) -> bool,
     ) -> Result<Self> {
-        let consortium = genesis.open_consortium()?;
+        let consortium = source.connection.credentials.genesis.open_consortium()?;
         let known = consortium.get_committee();
         let mut selection = Self {
             consortium,
@@ -74,7 +83,9 @@ impl Selection {
             selection.last_proof = Some((last.merkle_path, last.head));
             committee
         } else {
-            let scanner = scan_directory(path, known, true, |block| {
+            let ledger = open_directory(path, known, &source.prefix)?;
+            ledger.check_stated_end()?;
+            let scanner = scan_directory(path, &ledger, StoredLedger::check_end, |block| {
                 let entries: Vec<_> = block.iter_entries().collect();
                 for (leaf_hash, entry) in
                     Entry::compute_leaf_hashes(&entries).into_iter().zip(entries)
@@ -163,59 +174,44 @@ pub fn scan_archive(
     result.with_context(|| format!("archive {path:?} is not valid"))
 }
 
-/// The blocks that `visit` receives are certified history only if this succeeds. With
-/// `accepts_torn_sector` it takes a last synced sector that does not verify from `tail-copy`, unless
-/// `path` is a finished backup.
-pub fn scan_directory(
+pub fn open_directory(
     path: &Path,
     known: Arc<Committee>,
-    accepts_torn_sector: bool,
+    prefix: &PrefixArgument,
+) -> Result<StoredLedger> {
+    StoredLedger::open(&path.join(DataDirectory::LEDGER_DIRECTORY), known, prefix.accept_prefix)
+        .with_context(|| format!("cannot read the ledger in {path:?}"))
+}
+
+/// The blocks that `visit` receives are certified history only if this succeeds.
+pub fn scan_directory(
+    path: &Path,
+    ledger: &StoredLedger,
+    check_end: fn(&StoredLedger, &TornWrites) -> Result<Vec<String>>,
     mut visit: impl FnMut(LedgerBlock),
 ) -> Result<LedgerScanner> {
-    let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     let context = || format!("cannot read the ledger in {path:?}");
-    kiravale_node::check_ledger_complete(&ledger_path).with_context(context)?;
-    let is_finished = kiravale_node::is_finished_backup(&ledger_path).with_context(context)?;
-    let accepts_torn_sector = accepts_torn_sector && !is_finished;
-    let mut scanner = LedgerScanner::open(&ledger_path, known).with_context(context)?;
+    let report_corruption = |Corruption { height, position, reason }| {
+        anyhow!("the first bad position is {position}, in block {height}: {reason}")
+    };
+    let mut scanner = ledger.source.scan_blocks().with_context(context)?;
     let bar = create_byte_progress_bar(scanner.get_byte_count());
     while let Some(result) = scanner.next() {
         match result {
             Ok(block) => visit(block),
             Err(ScanError::Io(error)) => return Err(error).with_context(context),
-            Err(ScanError::Corrupt(Corruption { height, position, reason })) => {
-                let resumed = match accepts_torn_sector {
-                    true => scanner.resume_with_tail_copy(&ledger_path, &mut visit),
-                    false => scanner.resume_with_tail_copy(&ledger_path, drop),
-                };
-                let mut resumed = resumed.with_context(context)?;
-                if let Some(resumed) = resumed.take_if(|_| accepts_torn_sector) {
-                    scanner = resumed;
-                    continue;
-                }
-                let explanation = match scanner.is_failed_block_unwritten() {
-                    _ if resumed.is_some() && is_finished => {
-                        ". Only the last synced sector differs, and tail-copy holds the certified bytes. No power loss \
-                        tears a finished backup, so `kiravale restore` and --from use them only once backup-finished is removed"
-                    }
-                    _ if resumed.is_some() => {
-                        ". Only the last synced sector differs, which a power loss can tear, and tail-copy holds the \
-                        certified bytes. A start, `kiravale backup`, `kiravale restore` and --from use them"
-                    }
-                    Ok(true) => {
-                        ". That block was never synced, so a power loss or a snapshot can explain this. \
-                        A start or `kiravale restore` keeps the blocks before it, and the validator recovers the rest"
-                    }
-                    _ => "",
-                };
-                bail!(
-                    "the first bad position is {position}, in block {height}: {reason}{explanation}"
-                )
-            }
+            Err(ScanError::Corrupt(corruption)) => return Err(report_corruption(corruption)),
         }
         bar.set_position(scanner.get_verified_bytes());
     }
+    let warnings = check_end(ledger, scanner.get_torn_writes())
+        .map_err(|error| error.downcast().map_or_else(|error| error, report_corruption))?;
+    print_warnings(&warnings);
     Ok(scanner)
+}
+
+pub fn print_warnings(warnings: &[String]) {
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
 }
 
 /// A scanned request shares the buffer of its block, which must not stay in memory.

@@ -38,13 +38,15 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     };
     let mut end = start;
     if let Some(path) = &arguments.source.from {
-        let genesis = &arguments.source.connection.credentials.genesis;
-        let selection =
-            Selection::search_history(path, genesis, |Entry { position, request, .. }| {
+        let selection = Selection::search_history(
+            path,
+            &arguments.source,
+            |Entry { position, request, .. }| {
                 *position >= start
                     && !request.get_kind().is_system()
                     && request.get_trade_id() == arguments.trade_id
-            })?;
+            },
+        )?;
         if selection.positions.start > start.0 {
             eprintln!(
                 "warning: {path:?} lacks the entries before position {}",

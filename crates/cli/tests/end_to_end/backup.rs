@@ -6,15 +6,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use kiravale_cluster::ModeKind;
+use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_node::DataDirectory;
+use kiravale_types::Committee;
 
-use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, extract_fixture};
+use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture};
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
 use crate::support::{Workspace, assert_contains};
 
 const VERIFY: &str = "audit verify --genesis cluster/genesis.json";
 const BACKUP: &str = "backup --data-directory cluster/validator-3 --output";
 const RESTORE: &str = "restore --backup backup --data-directory cluster/validator-3";
+const UNKNOWN_END_CODE: i32 = 6;
 
 fn parse_entry_count(output: &str) -> u64 {
     output.split_whitespace().find_map(|word| word.parse().ok()).unwrap()
@@ -274,11 +277,12 @@ fn no_reader_accepts_a_partly_restored_directory() {
     }
 }
 
-fn assert_readers_refuse(workspace: &Workspace, directory: &str, cause: &str) {
+fn assert_readers_refuse(workspace: &Workspace, directory: &str, exit_code: i32, cause: &str) {
     let restore = "restore --data-directory cluster/validator-2 --backup";
     let timeline = "timeline LC-1 --genesis cluster/genesis.json --from";
     for (command, name) in [(VERIFY, ""), (timeline, ""), (restore, ""), (restore, "ledger")] {
-        let message = workspace.run_failing_command(&format!("{command} {directory}/{name}"));
+        let message =
+            workspace.run_command_with_code(&format!("{command} {directory}/{name}"), exit_code);
         assert_contains(&message, cause);
     }
 }
@@ -290,8 +294,9 @@ fn no_reader_accepts_a_backup_until_one_run_has_completed() -> Result<()> {
     flip_segment_bit(&workspace, "cluster/validator-3")?;
     for _ in 0..2 {
         workspace.run_failing_command(&format!("{BACKUP} partial"));
-        assert_readers_refuse(&workspace, "partial", "is incomplete");
+        assert_readers_refuse(&workspace, "partial", UNKNOWN_END_CODE, "is incomplete");
     }
+    workspace.run_command(&format!("{VERIFY} partial --accept-prefix"));
     flip_segment_bit(&workspace, "cluster/validator-3")?;
     workspace.run_command(&format!("{BACKUP} partial"));
 
@@ -308,10 +313,10 @@ fn no_reader_accepts_the_directory_of_a_failed_first_restore() -> Result<()> {
     workspace.run_failing_command(
         "restore --backup backup --data-directory new --key cluster/validator-3/validator.key",
     );
-    assert_readers_refuse(&workspace, "new", "holds no ledger");
+    assert_readers_refuse(&workspace, "new", 1, "holds no ledger");
     // A restore that is killed during its space check leaves this file.
     workspace.write_file("new/ledger/restoring-reserve.tmp", "");
-    assert_readers_refuse(&workspace, "new", "holds no ledger");
+    assert_readers_refuse(&workspace, "new", 1, "holds no ledger");
     let message = workspace.run_failing_command("backup --data-directory new --output second");
     assert_contains(&message, "holds no ledger");
     Ok(())
@@ -338,6 +343,17 @@ fn a_resumed_backup_keeps_no_bytes_of_the_interrupted_run() -> Result<()> {
     Ok(())
 }
 
+/// Opens the ledger of `backup` as a run of `kiravale backup` does.
+fn open_backup_ledger(workspace: &Workspace) -> Result<Ledger> {
+    let genesis = DataDirectory::read_genesis(&workspace.get_path("cluster/validator-3"))?;
+    let options = LedgerOptions { is_copy: true, ..Default::default() };
+    Ok(Ledger::open(
+        &workspace.get_path("backup/ledger"),
+        Committee::new(&genesis).into(),
+        options,
+    )?)
+}
+
 #[test]
 fn a_backup_restores_after_a_power_loss_during_its_extension() -> Result<()> {
     const SECTOR_BYTES: usize = 4096;
@@ -346,13 +362,14 @@ fn a_backup_restores_after_a_power_loss_during_its_extension() -> Result<()> {
         extract_fixture(&workspace, SECOND_RELEASE, &[]);
         let count = parse_entry_count(&workspace.run_command(&format!("{VERIFY} backup")));
         let path = workspace.get_path("backup/ledger/segments/00000000.segment");
-        let earlier_files = read_files(&workspace.get_path("backup"));
+        workspace.run_command(&format!("{BACKUP} backup"));
+        let earlier_files = {
+            let _ledger = open_backup_ledger(&workspace)?;
+            read_files(&workspace.get_path("backup"))
+        };
         workspace.run_command("backup --data-directory later/data --output backup");
-        fs::remove_file(workspace.get_path("backup/backup-finished"))?;
-        for name in ["durable-length", "tail-copy"] {
-            let path = workspace.get_path("backup/ledger").join(name);
-            fs::write(&path, &earlier_files[&path])?;
-        }
+        let manifest_path = workspace.get_path("backup/ledger/manifest");
+        fs::write(&manifest_path, &earlier_files[&manifest_path])?;
         let mut bytes = fs::read(&path)?;
         let sector_index = earlier_files[&path].len() / SECTOR_BYTES + sector_offset;
         bytes.chunks_mut(SECTOR_BYTES).nth(sector_index).unwrap().fill(0x55);
@@ -374,12 +391,12 @@ fn restore_refuses_an_edit_in_the_last_sector_of_a_finished_backup() -> Result<(
     fs::write(path, bytes)?;
     let message = workspace.run_failing_command(RESTORE);
     assert_contains(&message, "cannot copy");
-    assert_contains(&message, "backup-finished");
     let get = "get --position 0 --genesis backup/genesis.json --from backup";
-    assert_contains(&workspace.run_failing_command(get), "backup-finished");
-    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
-    workspace.run_command(get);
-    assert_contains(&workspace.run_command(RESTORE), "Restored");
+    assert_contains(&workspace.run_failing_command(get), "the first bad position");
+    for command in [get, RESTORE] {
+        let warning = workspace.run_command_with_code(&format!("{command} --accept-prefix"), 0);
+        assert_contains(&warning, "the last synced sector");
+    }
     Ok(())
 }
 
@@ -424,9 +441,8 @@ fn a_shorter_source_does_not_complete_a_backup_that_has_lost_its_end() -> Result
     for (kept_bytes, removed_names) in [
         (0, &["segments/00000000.segment"][..]),
         (100, &[]),
-        (0, &["durable-length"]),
-        (0, &["certificates", "head", "tail-copy"]),
-        (0, &["certificates", "head", "durable-length"]),
+        (0, &["manifest"]),
+        (0, &["certificates"]),
     ] {
         let workspace = Workspace::new();
         extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
@@ -439,7 +455,7 @@ fn a_shorter_source_does_not_complete_a_backup_that_has_lost_its_end() -> Result
         for _ in 0..2 {
             let message = workspace.run_failing_command(&format!("{BACKUP} backup"));
             assert_contains(&message, "durable bytes");
-            assert_readers_refuse(&workspace, "backup", "durable bytes");
+            assert_readers_refuse(&workspace, "backup", 1, "durable bytes");
         }
         assert_eq!(parse_entry_count(&workspace.run_command(full_backup)), count);
         assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
@@ -455,10 +471,8 @@ fn create_finished_backup() -> (Workspace, u64) {
     (workspace, parse_entry_count(&output))
 }
 
-/// Damages `durable-length` and the last certificate of `backup`.
-fn damage_backup_end(workspace: &Workspace) -> Result<()> {
-    workspace.write_file("backup/ledger/head", "");
-    for name in ["durable-length", "certificates"] {
+fn flip_last_bits(workspace: &Workspace, names: &[&str]) -> Result<()> {
+    for name in names {
         let path = workspace.get_path("backup/ledger").join(name);
         let mut bytes = fs::read(&path)?;
         *bytes.last_mut().unwrap() ^= 1;
@@ -468,61 +482,111 @@ fn damage_backup_end(workspace: &Workspace) -> Result<()> {
 }
 
 #[test]
-fn a_finished_backup_needs_its_durable_length() -> Result<()> {
+fn a_finished_backup_needs_its_manifest() -> Result<()> {
     let (workspace, count) = create_finished_backup();
-    damage_backup_end(&workspace)?;
-    assert_readers_refuse(&workspace, "backup", "no valid durable-length");
-    for name in ["segments/00000000.segment", "certificates", "tail-copy", "durable-length"] {
+    flip_last_bits(&workspace, &["manifest", "certificates"])?;
+    assert_readers_refuse(&workspace, "backup", UNKNOWN_END_CODE, "manifest is missing or damaged");
+    for name in ["segments/00000000.segment", "certificates", "manifest"] {
         fs::remove_file(workspace.get_path("backup/ledger").join(name))?;
     }
-    assert_readers_refuse(&workspace, "backup", "no valid durable-length");
+    assert_readers_refuse(&workspace, "backup", UNKNOWN_END_CODE, "manifest is missing or damaged");
     workspace.run_command("backup --data-directory later/data --output backup");
     assert_eq!(parse_entry_count(&workspace.run_command(&format!("{VERIFY} backup"))), count);
     Ok(())
 }
 
 #[test]
-fn tail_copy_shows_the_end_of_a_ledger_without_durable_length() -> Result<()> {
+fn a_backup_whose_last_certificate_is_damaged_is_reported_and_restores_whole() -> Result<()> {
     let (workspace, count) = create_finished_backup();
-    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
-    damage_backup_end(&workspace)?;
-    assert_contains(&workspace.run_failing_command(&format!("{VERIFY} backup")), "durable bytes");
+    flip_last_bits(&workspace, &["certificates"])?;
+    assert_contains(
+        &workspace.run_failing_command(&format!("{VERIFY} backup")),
+        "certificates are lost",
+    );
     let get = format!("get --position {} --genesis backup/genesis.json --from backup", count - 1);
     workspace.run_command(&get);
     assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
     Ok(())
 }
 
-/// Truncates the segments, the certificates and `durable-length` of `backup` to 0 bytes.
-fn truncate_backup_files(workspace: &Workspace) -> Result<()> {
-    for entry in fs::read_dir(workspace.get_path("backup/ledger/segments"))? {
-        fs::write(entry?.path(), "")?;
+#[test]
+fn released_backups_restore_with_a_warning_unless_they_state_their_end() {
+    for release in [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE] {
+        let workspace = Workspace::new();
+        extract_fixture(&workspace, release, &["cluster", "backup"]);
+        let output = workspace.run_command_with_code(RESTORE, 0);
+        assert_eq!(
+            output.contains("may lack certified entries"),
+            release != THIRD_RELEASE,
+            "{output}"
+        );
     }
-    for name in ["durable-length", "head", "certificates"] {
+}
+
+#[test]
+fn tail_copy_shows_the_end_of_a_truncated_backup_of_format_3() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, THIRD_RELEASE, &["cluster", "backup"]);
+    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    for name in ["segments/00000000.segment", "durable-length", "head", "certificates"] {
         fs::write(workspace.get_path("backup/ledger").join(name), "")?;
     }
+    assert_readers_refuse(&workspace, "backup", 1, "block is truncated");
     Ok(())
 }
 
 #[test]
-fn tail_copy_shows_the_end_of_a_truncated_ledger() -> Result<()> {
-    let (workspace, _) = create_finished_backup();
-    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
-    truncate_backup_files(&workspace)?;
-    assert_readers_refuse(&workspace, "backup", "durable bytes");
-    Ok(())
-}
-
-#[test]
-fn uncertified_bytes_are_a_loss_if_no_file_states_the_synced_length() -> Result<()> {
-    let (workspace, count) = create_finished_backup();
-    for name in ["backup-finished", "ledger/tail-copy"] {
-        fs::remove_file(workspace.get_path("backup").join(name))?;
-    }
+fn a_backup_of_format_3_without_its_length_is_refused_if_it_was_finished_or_has_uncertified_bytes()
+-> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, THIRD_RELEASE, &["cluster", "backup"]);
+    fs::remove_file(workspace.get_path("backup/ledger/tail-copy"))?;
     workspace.write_file("backup/ledger/durable-length", "damaged");
-    assert_contains(&workspace.run_command(RESTORE), &format!("Restored {count} verified"));
-    damage_backup_end(&workspace)?;
-    assert_readers_refuse(&workspace, "backup", "may have been synced");
+    assert_readers_refuse(&workspace, "backup", UNKNOWN_END_CODE, "no file states its length");
+    fs::remove_file(workspace.get_path("backup/backup-finished"))?;
+    assert_contains(&workspace.run_command(RESTORE), "Restored 24 verified");
+    workspace.write_file("backup/ledger/head", "");
+    flip_last_bits(&workspace, &["certificates"])?;
+    assert_readers_refuse(&workspace, "backup", UNKNOWN_END_CODE, "stored bytes follow");
+    Ok(())
+}
+
+#[test]
+fn a_data_directory_of_format_3_with_an_empty_head_file_is_refused() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, THIRD_RELEASE, &["cluster"]);
+    workspace.write_file("cluster/validator-3/ledger/head", "");
+    workspace.run_command_with_code(&format!("{BACKUP} backup"), UNKNOWN_END_CODE);
+}
+
+#[tokio::test]
+async fn no_command_accepts_a_killed_validators_ledger_until_a_quorum_confirms_it() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    cluster.processes.kill_validators(&VALIDATORS).await?;
+    let backup = format!("{BACKUP} backup");
+    let assert_refusal = |workspace: &Workspace, cause| {
+        assert_contains(&workspace.run_command_with_code(&backup, UNKNOWN_END_CODE), cause);
+        assert!(!workspace.get_path("backup").exists());
+        assert_readers_refuse(
+            workspace,
+            "cluster/validator-3",
+            UNKNOWN_END_CODE,
+            "Start its validator",
+        );
+        let arguments = format!("{BACKUP} prefix --accept-prefix");
+        assert_contains(&workspace.run_command_with_code(&arguments, 0), cause);
+    };
+    assert_refusal(&cluster.workspace, "it was not closed");
+    cluster.processes.start_validator(AFFECTED)?;
+    cluster.wait_for_log_line(AFFECTED, "validator started", 1).await;
+    cluster.processes.stop_all().await?;
+    assert_refusal(&cluster.workspace, "no quorum has confirmed");
+
+    cluster.processes.start_all()?;
+    cluster.require_votes_of_affected().await?;
+    assert_eq!(cluster.workspace.run_command_with_code(&backup, 0), "");
+    let workspace = cluster.stop_and_check().await?;
+    assert_eq!(workspace.run_command_with_code(&format!("{VERIFY} cluster/validator-3"), 0), "");
     Ok(())
 }
 
@@ -544,62 +608,55 @@ fn stored_history_is_read_through_a_torn_last_sector() -> Result<()> {
     let get =
         format!("get --position {} --json --genesis cluster/genesis.json --from backup", count - 1);
     assert_eq!(torn.run_command(&get), intact.run_command(&get));
-    let message = torn.run_failing_command(&format!("{VERIFY} backup"));
-    assert_contains(&message, "tail-copy holds the certified bytes");
     fs::remove_file(torn.get_path("backup/ledger/tail-copy"))?;
     assert_contains(&torn.run_failing_command(&get), "the first bad position");
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "tail-copy holds the certified bytes")]
-fn verify_tells_a_torn_sector_from_an_edit() {
-    edit_last_sector(|bytes| bytes.fill(0)).run_command(&format!("{VERIFY} backup"));
+fn verify_does_not_report_a_torn_sector_as_an_edit() {
+    for fill_byte in [0, 0x55] {
+        let workspace = edit_last_sector(|bytes| bytes.fill(fill_byte));
+        let message =
+            workspace.run_command_with_code(&format!("{VERIFY} backup"), UNKNOWN_END_CODE);
+        assert_contains(&message, "its copy holds the certified bytes");
+    }
 }
 
-/// Returns a workspace in which `edit` has changed the unsynced blocks of a validator of another boot.
-fn edit_unsynced_blocks(edit: impl FnOnce(&mut Vec<u8>)) -> Workspace {
+/// Returns the error of `audit verify`, after `edit` has changed the segment of `directory`.
+fn verify_edited_segment(
+    directory: &str,
+    exit_code: i32,
+    edit: impl FnOnce(&mut Vec<u8>),
+) -> String {
     let workspace = Workspace::new();
-    extract_fixture(&workspace, SECOND_RELEASE, &["cluster"]);
-    workspace.write_file("cluster/validator-3/clock.json", r#"{"boot_id": "earlier"}"#);
-    let path = workspace.get_path("cluster/validator-3/ledger/segments/00000000.segment");
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+    let verify = format!("{VERIFY} {directory}");
+    workspace.run_command(&verify);
+    let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
     let mut bytes = fs::read(&path).unwrap();
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();
-    workspace
+    workspace.run_command_with_code(&verify, exit_code)
 }
 
 #[test]
-fn verify_refuses_zeros_in_unsynced_blocks_of_another_boot() {
-    let workspace = edit_unsynced_blocks(|bytes| bytes.rchunks_mut(2000).next().unwrap().fill(0));
-    let message = workspace.run_failing_command(&format!("{VERIFY} cluster/validator-3"));
-    assert_contains(&message, "the first bad position");
-}
-
-#[test]
-fn verify_refuses_a_truncation_that_no_power_loss_explains() -> Result<()> {
-    let workspace = Workspace::new();
-    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
-    let current_boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    // The first ledger was synced. The second was not, but no reboot has followed.
-    for (directory, boot_id) in
-        [("later/data", "earlier"), ("cluster/validator-3", current_boot_id.as_str())]
-    {
-        let clock = format!(r#"{{"boot_id": {boot_id:?}}}"#);
-        workspace.write_file(&format!("{directory}/clock.json"), clock);
-        let verify = format!("{VERIFY} {directory}");
-        workspace.run_command(&verify);
-        let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
-        let bytes = fs::read(&path)?;
-        fs::write(&path, &bytes[..bytes.len() - 2000])?;
-        assert_contains(&workspace.run_failing_command(&verify), "the first bad position");
-    }
-    Ok(())
-}
-
-#[test]
-#[should_panic(expected = "That block was never synced")]
 fn verify_tells_a_power_loss_from_a_truncation() {
-    let workspace = edit_unsynced_blocks(|bytes| bytes.truncate(bytes.len() - 2000));
-    workspace.run_command(&format!("{VERIFY} cluster/validator-3"));
+    let edits: [fn(&mut Vec<u8>); 2] = [
+        |bytes| bytes.truncate(bytes.len() - 2000),
+        |bytes| bytes.rchunks_mut(5000).next().unwrap().fill(0),
+    ];
+    for edit in edits {
+        // Only the first of these ledgers was synced.
+        assert_contains(&verify_edited_segment("later/data", 1, edit), "the first bad position");
+        let message = verify_edited_segment("cluster/validator-3", UNKNOWN_END_CODE, edit);
+        assert_contains(&message, "which were never synced");
+    }
+}
+
+#[test]
+fn verify_reports_an_edit_of_unsynced_blocks_that_no_power_loss_explains() {
+    let message =
+        verify_edited_segment("cluster/validator-3", 1, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert_contains(&message, "the first bad position");
 }

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::Result;
-use kiravale_ledger::{Ledger, LedgerOptions, StorageKey};
+use kiravale_ledger::{
+    FileFault, FileOperation, Ledger, LedgerOptions, LedgerScanner, StorageKey, emulate_power_loss,
+};
 use kiravale_node::DataDirectory;
 use kiravale_types::Committee;
 use kiravale_types::key_file::read_key_file;
 
 use crate::backup::read_files;
-use crate::compatibility::{THIRD_RELEASE, extract_fixture};
+use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture};
 use crate::support::Workspace;
 
 fn open_ledger(data_path: &Path) -> io::Result<Ledger> {
@@ -42,6 +44,58 @@ fn format_3_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()
         drop(ledger);
         fs::remove_dir_all(&index_path)?;
         assert_eq!(loaded_state, open_ledger(&data_path)?.get_chain_state(), "{name}");
+    }
+    Ok(())
+}
+
+/// A call that fails for good ends the migration as a kill at that call does.
+#[test]
+fn migration_survives_a_power_loss_at_each_step() -> Result<()> {
+    use FileOperation::{Open, Rename, Sync, Write};
+    for release in [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE] {
+        let workspace = Workspace::new();
+        extract_fixture(&workspace, release, &["cluster/validator-0"]);
+        let data_path = workspace.get_path("cluster/validator-0");
+        let path = data_path.join("ledger");
+        let committee = Arc::new(Committee::new(&DataDirectory::read_genesis(&data_path)?));
+        let count_blocks =
+            || LedgerScanner::open(&path, committee.clone()).unwrap().map(Result::unwrap).count();
+        let (files, block_count) = (read_files(&path), count_blocks());
+        let immutable_files = files.iter().filter(|(path, _)| {
+            path.extension().is_some_and(|extension| extension == "segment" || extension == "keys")
+        });
+        for operation in [Open, Write, Sync, Rename] {
+            for call_index in 0.. {
+                println!("{release}: {operation:?} fails from call {call_index}");
+                fs::remove_dir_all(&path)?;
+                for (path, content) in &files {
+                    fs::create_dir_all(path.parent().unwrap())?;
+                    fs::write(path, content)?;
+                }
+                let fault =
+                    FileFault { path: path.clone(), operation, call_indexes: call_index..u64::MAX };
+                let fault = fault.inject_fault();
+                drop(open_ledger(&data_path));
+                let has_failed_call = fault.has_failed_call();
+                drop(fault);
+                emulate_power_loss(&path)?;
+
+                assert_eq!(count_blocks(), block_count);
+                let ledger = open_ledger(&data_path)?;
+                assert_eq!(ledger.get_reader().check_ledger()?.height.0, block_count as u64);
+                assert_eq!(ledger.get_reader().get_damage_log().take_record(), None);
+                assert!(
+                    immutable_files
+                        .clone()
+                        .all(|(path, content)| fs::read(path).unwrap() == *content)
+                );
+                assert!(path.join("manifest").exists() && !path.join("head").exists());
+                if !has_failed_call {
+                    assert!(call_index > 0);
+                    break;
+                }
+            }
+        }
     }
     Ok(())
 }

@@ -126,7 +126,9 @@ impl Appender {
         shared.segment_writer.append_parts(offset, parts)?;
         let end_offset = offset + blocks.iter().map(|block| count_block_bytes(block)).sum::<u64>();
         let head = StoredHead { end_offset, head: head.clone() };
-        shared.certificates.store_head(head.clone())?;
+        if !shared.certificates.advance_head(&head)? {
+            shared.manifest.store_head(&head)?;
+        }
         let cached: Vec<_> = blocks.iter().map(compact_block).collect();
 
         let mut guard = shared.state.write();

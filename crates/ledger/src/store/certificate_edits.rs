@@ -11,7 +11,8 @@ use kiravale_types::Height;
 
 use super::block_codec::count_block_bytes;
 use super::certificates::StoredHead;
-use super::layout::ignore_damage;
+use super::layout::{MANIFEST_FILE, ignore_damage};
+use super::manifest::Manifest;
 use super::scan::BlockScan;
 use super::shared::Shared;
 use super::workers::Workers;
@@ -19,19 +20,26 @@ use crate::ScanError;
 
 impl Shared {
     /// Records a finding for each certificate file with such an edit. `head` is the recovered head.
-    pub fn report_edited_certificates(&self, head: Option<&StoredHead>) -> io::Result<()> {
-        let [sparse_file, head_file] = self.certificates.list_files();
+    pub fn report_edited_certificates(
+        &self,
+        manifest: &Manifest,
+        head: Option<&StoredHead>,
+    ) -> io::Result<()> {
+        let file = self.certificates.get_file();
         let kept_count = head.map_or(Ok(0), |it| self.certificates.count_before(it.end_offset))?;
-        for (file, first_index) in [(sparse_file, kept_count), (head_file, 0)] {
-            let record_count = file.count_records()?;
-            for index in file.skip_holes(first_index.min(record_count)..record_count) {
-                let record = file.read_from_device(index..index + 1)?;
-                if let Ok(content) = file.verify_record(index, &record)
-                    && !self.is_true_record(content, head)?
-                {
-                    self.record_restored_file(file.get_path());
-                    break;
-                }
+        let record_count = file.count_records()?;
+        for index in file.skip_holes(kept_count.min(record_count)..record_count) {
+            let record = file.read_from_device(index..index + 1)?;
+            if let Ok(content) = file.verify_record(index, &record)
+                && !self.is_true_record(content, head)?
+            {
+                self.record_restored_file(file.get_path());
+                break;
+            }
+        }
+        for content in &manifest.slots {
+            if !self.is_true_record(content, head)? {
+                self.record_restored_file(&self.directory.join(MANIFEST_FILE));
             }
         }
         Ok(())
@@ -54,7 +62,7 @@ impl Shared {
             Ordering::Greater => {}
         }
         let Some(start) = ignore_damage(self.load_scan_start(head))? else { return Ok(None) };
-        let (mut offset, stored_end) = (start.offset, self.segment_writer.find_stored_end()?);
+        let (mut offset, stored_end) = (start.offset, self.segments.find_stored_end()?);
         let segments = self.segments.clone();
         for block in
             BlockScan::new(segments, &self.get_committee(), start, stored_end, Workers::default())

@@ -12,7 +12,7 @@ use kiravale_types::Position;
 use super::block_codec::count_block_bytes;
 use super::certificates::{SparseFile, StoredHead};
 use super::layout::{has_first_format, ignore_damage};
-use crate::{Ledger, LedgerBlock, LedgerOptions};
+use crate::{Ledger, LedgerBlock, LedgerOptions, LedgerSource};
 
 /// No commit spans this many of the points at which a certificate is due, so some are lost.
 pub const MAX_SKIPPED_CERTIFICATE_COUNT: u64 = 64;
@@ -37,12 +37,14 @@ pub struct DueCounter {
 /// Finds the gaps among the blocks of a scan from height 1.
 pub struct GapFinder {
     file: Option<SparseFile>,
-    /// The index and `end_offset` of each sparse certificate that the scan has verified.
-    records: Receiver<(u64, u64)>,
+    /// The index and `end_offset` of each certificate that the scan has verified, or `None` for one
+    /// that only the manifest has.
+    records: Receiver<Option<(u64, u64)>>,
     /// A power loss explains any loss of the certificates after this offset.
     durable_length: u64,
     /// Version 1 does not mark the records that a power loss has torn.
     has_erasure_marks: bool,
+    accepts_torn_writes: bool,
     /// The blocks since the last certificate.
     current: CertificateGap,
     /// Of those blocks, the durable ones.
@@ -65,16 +67,17 @@ impl DueCounter {
 
 impl GapFinder {
     pub fn new(
-        directory: &Path,
+        source: &LedgerSource,
         file: Option<SparseFile>,
-        records: Receiver<(u64, u64)>,
+        records: Receiver<Option<(u64, u64)>>,
         durable_length: u64,
     ) -> io::Result<Self> {
         Ok(Self {
             file,
             records,
             durable_length,
-            has_erasure_marks: !has_first_format(directory)?,
+            has_erasure_marks: !has_first_format(&source.directory)?,
+            accepts_torn_writes: source.accepts_torn_writes,
             current: CertificateGap::new_empty(Position(0), 0, 0),
             counter: DueCounter::default(),
             gaps: Vec::new(),
@@ -91,8 +94,7 @@ impl GapFinder {
         if !has_certificate {
             return Ok(());
         }
-        // The last certificate may be in the head file alone.
-        let record = self.records.try_recv().ok();
+        let record = self.records.try_recv().ok().flatten();
         let index = match (record, &self.file) {
             (Some((index, _)), _) => index,
             (None, file) => file.as_ref().map_or(Ok(0), SparseFile::count_records)?,
@@ -119,7 +121,8 @@ impl GapFinder {
         let file = self.file.as_ref().filter(|_| next_offset.is_some() || !indexes.is_empty());
         let Some(file) = file else { return Ok(true) };
         // A torn write can destroy the last synced sector, which recovery restores.
-        let may_be_torn = next_offset.is_none_or(|offset| offset > self.durable_length)
+        let may_be_torn = self.accepts_torn_writes
+            && next_offset.is_none_or(|offset| offset > self.durable_length)
             && self.counter.due_count <= file.count_records_per_sector();
         Ok(!may_be_torn && !file.has_only_erased_records(indexes)?)
     }

@@ -1,5 +1,5 @@
-//! The stored certificates: sparse ones in an append-only file, and the newest in a file of two
-//! records that commits overwrite in turn. Validators hold different votes for one block, so
+//! The stored certificates: sparse ones in an append-only file. The manifest has the newest.
+//! Validators hold different votes for one block, so
 //! certificates cannot be part of the segments.
 
 use std::io;
@@ -13,12 +13,14 @@ use parking_lot::Mutex;
 
 use super::block_codec::HEADER_BYTES;
 use super::fingerprints::Fingerprint;
-use super::layout::{CERTIFICATE_FILE, HEAD_FILE, ignore_damage, names_other_key_or_version};
+use super::layout::{CERTIFICATE_FILE, has_outdated_indexes, ignore_damage};
+use super::manifest::Manifest;
 use super::record_file::RecordFile;
-use crate::file_system::{BLOCK_BYTES, check_file_readable, has_content};
+use crate::file_system::{BLOCK_BYTES, check_file_readable};
 use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
-const HEAD_RECORD_COUNT: u64 = 2;
+/// The last record may be torn, so [`read_newest_heads`] also reads the one before it.
+const NEWEST_RECORD_COUNT: usize = 2;
 /// A rebuild accepts the erased records of another key between certificates that are at most this
 /// many intervals apart.
 const MAX_ERASED_INTERVALS: u64 = 16;
@@ -33,7 +35,6 @@ pub struct StoredHead {
 #[derive(Debug)]
 pub struct Certificates {
     pub sparse_file: SparseFile,
-    head_file: RecordFile,
     interval_bytes: u64,
     erasure_key: ErasureKey,
     /// The number of sparse records that were durable at the checkpoint that recovery loaded.
@@ -51,6 +52,7 @@ struct ErasureKey(StorageKey);
 pub struct SparseFile(Arc<RecordFile>);
 
 /// The result of [`find_last_head`].
+#[derive(Debug, Clone)]
 pub struct LastHead {
     pub head: Option<StoredHead>,
     /// Whether a later record has a valid checksum and invalid votes, which no crash causes.
@@ -68,59 +70,55 @@ pub struct InvalidRecords {
 
 #[derive(Debug)]
 struct Writer {
-    /// The records of the head file.
-    heads: Vec<StoredHead>,
-    next_head_index: u64,
+    last_sparse_head: Option<StoredHead>,
     sparse_count: u64,
     sparse_end_offset: u64,
     /// The head, unless it is the last sparse certificate.
     unpinned_head: Option<StoredHead>,
 }
 
-/// Returns the highest certificate in `directory` that is below `height_limit` and verifies.
+/// Returns the highest certificate in `directory` and `manifest` that is below `height_limit` and verifies.
 pub fn find_last_head(
     directory: &Path,
+    manifest: &Manifest,
     committee: &Committee,
     height_limit: Height,
 ) -> io::Result<LastHead> {
-    let (mut candidates, mut forged_height) = (Vec::new(), Height(0));
-    for name in [CERTIFICATE_FILE, HEAD_FILE] {
-        let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
-        let Some(file) = ignore_damage(file)? else { continue };
-        for index in file.skip_holes(0..file.count_records()?).rev() {
-            let stored = ignore_damage(file.read_value::<StoredHead>(index))?;
-            let Some(stored) = stored.filter(|it| it.head.header.height < height_limit) else {
-                continue;
-            };
-            if !stored.is_valid(committee) {
-                forged_height = forged_height.max(stored.head.header.height);
-                continue;
-            }
-            candidates.push(stored);
-            if name == CERTIFICATE_FILE {
-                break;
-            }
+    let mut forged_height = Height(0);
+    let mut is_candidate = |stored: &StoredHead| {
+        let height = stored.head.header.height;
+        if height < height_limit && !stored.is_valid(committee) {
+            forged_height = forged_height.max(height);
+            return false;
         }
+        height < height_limit
+    };
+    let mut candidates = manifest.list_heads();
+    candidates.retain(&mut is_candidate);
+    if let Some(file) = ignore_damage(SparseFile::open_read_only(directory, committee))? {
+        let mut records = file.iter_valid(0..file.count_records()?);
+        let last = records.rfind(|it| it.as_ref().map_or(true, |(_, stored)| is_candidate(stored)));
+        candidates.extend(last.transpose()?.map(|(_, stored)| stored));
     }
+    // Of equal heights, this selects the sparse record.
     let head = candidates.into_iter().max_by_key(|stored| stored.head.header.height);
     let height = head.as_ref().map_or(Height(0), |stored| stored.head.header.height);
     Ok(LastHead { head, has_forged_successor: forged_height > height })
 }
 
-/// Replaces each stored certificate with the result of `edit`, or erases it.
+/// Replaces each sparse certificate with the result of `edit`, or erases it.
 #[cfg(feature = "fault-injection")]
 pub fn edit_heads(
     directory: &Path,
     committee: &Committee,
     edit: impl Fn(StoredHead) -> Option<StoredHead>,
 ) -> io::Result<()> {
-    for path in [CERTIFICATE_FILE, HEAD_FILE].map(|name| directory.join(name)) {
-        let file = RecordFile::open(&Default::default(), &path, get_content_bytes(committee))?;
-        for index in 0..file.count_records()? {
-            match ignore_damage(file.read_value(index))?.and_then(&edit) {
-                Some(stored) => file.write_values(index, &[stored])?,
-                None => file.write_record(index, &vec![0; file.get_record_bytes()])?,
-            }
+    let path = directory.join(CERTIFICATE_FILE);
+    let file = RecordFile::open(&Default::default(), &path, get_content_bytes(committee))?;
+    for index in 0..file.count_records()? {
+        match ignore_damage(file.read_value(index))?.and_then(&edit) {
+            Some(stored) => file.write_values(index, &[stored])?,
+            None => file.write_record(index, &vec![0; file.get_record_bytes()])?,
         }
     }
     Ok(())
@@ -134,7 +132,7 @@ pub fn replace_erasure_key(
     key: &StorageKey,
     next_key: &StorageKey,
 ) -> io::Result<()> {
-    if !names_other_key_or_version(directory, next_key)? {
+    if !has_outdated_indexes(directory, next_key)? {
         return Ok(());
     }
     let (key, next_key) = (ErasureKey::new(key), ErasureKey::new(next_key));
@@ -200,45 +198,20 @@ impl LastHead {
     }
 }
 
-/// Returns, unverified, the last records of both files in `directory`.
+/// Returns, unverified, the certificates of `manifest` and the last sparse ones in `directory`.
 pub fn read_newest_heads(
     directory: &Path,
+    manifest: &Manifest,
     committee: &Committee,
-) -> io::Result<Vec<Arc<CertifiedHead>>> {
-    Ok(read_newest_records(directory, committee)?.into_iter().map(|stored| stored.head).collect())
-}
-
-fn read_newest_records(directory: &Path, committee: &Committee) -> io::Result<Vec<StoredHead>> {
-    let mut heads = Vec::new();
-    for name in [CERTIFICATE_FILE, HEAD_FILE] {
-        let file = RecordFile::open_read_only(&directory.join(name), get_content_bytes(committee));
-        let Some(file) = ignore_damage(file)? else { continue };
-        for index in
-            file.skip_holes(0..file.count_records()?).rev().take(HEAD_RECORD_COUNT as usize)
-        {
+) -> io::Result<Vec<StoredHead>> {
+    let mut heads = manifest.list_heads();
+    if let Some(SparseFile(file)) = ignore_damage(SparseFile::open_read_only(directory, committee))?
+    {
+        for index in file.skip_holes(0..file.count_records()?).rev().take(NEWEST_RECORD_COUNT) {
             heads.extend(ignore_damage(file.read_value::<StoredHead>(index))?);
         }
     }
     Ok(heads)
-}
-
-/// Returns whether the head file in `directory` is missing, or has a partial, unreadable or corrupt record.
-pub fn is_head_file_damaged(directory: &Path, committee: &Committee) -> io::Result<bool> {
-    let path = directory.join(HEAD_FILE);
-    let file = ignore_damage(RecordFile::open_read_only(&path, get_content_bytes(committee)))?;
-    let Some(file) = file else { return Ok(true) };
-    let record_count = Fingerprint::read(&path)?.length.div_ceil(file.get_record_bytes() as u64);
-    for index in 0..record_count.min(HEAD_RECORD_COUNT) {
-        let read_record = || file.read_from_device(index..index + 1);
-        let record = read_record()?;
-        let is_intact = (file.verify_record(index, &record))
-            .is_ok_and(|mut content| StoredHead::deserialize(&mut content).is_ok());
-        // A read that overlaps the write of a commit does not repeat.
-        if !is_intact && record == read_record()? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 impl Certificates {
@@ -248,15 +221,12 @@ impl Certificates {
         options: &LedgerOptions,
         checkpoint_count: u64,
     ) -> io::Result<Self> {
-        let open_file = |name| {
-            let path = directory.join(name);
-            let length = Fingerprint::read(&path)?.length;
-            let file = options.disk.open_file(&path, length)?;
-            io::Result::Ok(RecordFile::new(file, &path, get_content_bytes(committee)))
-        };
+        let path = directory.join(CERTIFICATE_FILE);
+        let file = options.disk.open_file(&path, Fingerprint::read(&path)?.length)?;
         Ok(Self {
-            sparse_file: SparseFile(open_file(CERTIFICATE_FILE)?.into()),
-            head_file: open_file(HEAD_FILE)?,
+            sparse_file: SparseFile(
+                RecordFile::new(file, &path, get_content_bytes(committee)).into(),
+            ),
             interval_bytes: options.certificate_interval_bytes,
             erasure_key: ErasureKey::new(&options.key),
             checkpoint_count,
@@ -264,8 +234,8 @@ impl Certificates {
         })
     }
 
-    pub fn list_files(&self) -> [&RecordFile; 2] {
-        [&self.sparse_file.0, &self.head_file]
+    pub fn get_file(&self) -> &RecordFile {
+        &self.sparse_file.0
     }
 
     /// Ends recovery: durably makes `head` the last certificate. Those up to `synced_offset` of the
@@ -307,10 +277,8 @@ impl Certificates {
         }
         self.sparse_file.0.truncate_records(sparse_count)?;
         self.sparse_file.0.sync_data()?;
-        self.head_file.truncate_records(0)?;
         *self.writer.lock() = Some(Writer {
-            heads: Vec::new(),
-            next_head_index: 0,
+            last_sparse_head: head.cloned(),
             sparse_count,
             sparse_end_offset,
             unpinned_head: None,
@@ -318,21 +286,16 @@ impl Certificates {
         Ok(())
     }
 
-    /// Stores the new head, whose blocks are already in the segments, without fsync.
-    pub fn store_head(&self, head: StoredHead) -> io::Result<()> {
+    /// Takes the new head, whose blocks are already in the segments. It returns whether a sparse
+    /// record was due, which it has then written without fsync.
+    pub fn advance_head(&self, head: &StoredHead) -> io::Result<bool> {
         let mut writer = self.writer.lock();
         let writer = writer.as_mut().expect("recovery precedes every commit");
         if head.end_offset - writer.sparse_end_offset >= self.interval_bytes {
-            return self.append_sparse(writer, &head);
+            return self.append_sparse(writer, head).map(|()| true);
         }
-        self.head_file.write_values(writer.next_head_index, &[&head])?;
-        match writer.heads.get_mut(writer.next_head_index as usize) {
-            Some(overwritten) => *overwritten = head.clone(),
-            None => writer.heads.push(head.clone()),
-        }
-        writer.next_head_index = (writer.next_head_index + 1) % HEAD_RECORD_COUNT;
-        writer.unpinned_head = Some(head);
-        Ok(())
+        writer.unpinned_head = Some(head.clone());
+        Ok(false)
     }
 
     /// Durably stores `head` after a placeholder for each interval since the last sparse record. The
@@ -348,14 +311,14 @@ impl Certificates {
         self.append_sparse(writer, head).and_then(|()| self.sync_data())
     }
 
-    /// Copies the head to the sparse file, where later commits do not overwrite it, and returns its
-    /// `end_offset` and the number of sparse records. It returns `None` during recovery.
-    pub fn pin_head(&self) -> io::Result<Option<(u64, u64)>> {
+    /// Copies the head to the sparse file, where later commits do not overwrite it, and returns it
+    /// and the number of sparse records. It returns `None` during recovery.
+    pub fn pin_head(&self) -> io::Result<Option<(Option<StoredHead>, u64)>> {
         let Some(writer) = &mut *self.writer.lock() else { return Ok(None) };
         if let Some(head) = writer.unpinned_head.clone() {
             self.append_sparse(writer, &head)?;
         }
-        Ok(Some((writer.sparse_end_offset, writer.sparse_count)))
+        Ok(Some((writer.last_sparse_head.clone(), writer.sparse_count)))
     }
 
     /// Makes the next sync store `head` again, unless a later head will be stored anyway. An edit
@@ -425,25 +388,6 @@ impl Certificates {
         Ok(None)
     }
 
-    /// Rewrites the head file, and returns its path, if it differs from what commits have written.
-    pub fn restore_head_file(&self) -> io::Result<Option<PathBuf>> {
-        let (file, path) = (&self.head_file, self.head_file.get_path());
-        let Some(heads) = self.writer.lock().as_ref().map(|writer| writer.heads.clone()) else {
-            return Ok(None);
-        };
-        let earlier = file.encode_values(0, &heads)?;
-        if has_content(path, &earlier)? {
-            return Ok(None);
-        }
-        let Some(writer) = &*self.writer.lock() else { return Ok(None) };
-        // Commits should not wait for the device, to which their dirty pages are written anyway.
-        let current = file.encode_values(0, &writer.heads)?;
-        if current != earlier && has_cached_content(path, &current) {
-            return Ok(None);
-        }
-        file.restore_values(&writer.heads)
-    }
-
     /// Returns the highest `end_offset` of the newest certificates in `directory` that are above
     /// `height`, verify, and were not stored by this writer.
     pub fn find_foreign_end(
@@ -452,7 +396,8 @@ impl Certificates {
         committee: &Committee,
         height: Height,
     ) -> io::Result<Option<u64>> {
-        let mut records = read_newest_records(directory, committee)?;
+        let manifest = Manifest::read_head_slots(directory)?;
+        let mut records = read_newest_heads(directory, &manifest, committee)?;
         // It is read after the files, so it covers the commits that have overlapped that read.
         let own_end = self.writer.lock().as_ref().map_or(u64::MAX, |writer| {
             writer.unpinned_head.as_ref().map_or(writer.sparse_end_offset, |it| it.end_offset)
@@ -593,7 +538,7 @@ impl Certificates {
         self.sparse_file.0.write_values(writer.sparse_count, &[head])?;
         writer.sparse_count += 1;
         writer.sparse_end_offset = head.end_offset;
-        writer.unpinned_head = None;
+        (writer.last_sparse_head, writer.unpinned_head) = (Some(head.clone()), None);
         Ok(())
     }
 }
@@ -690,15 +635,6 @@ impl SparseFile {
         let file = self.0.clone();
         self.0.skip_holes(indexes).filter_map(move |index| file.read_intact_value(index))
     }
-}
-
-fn has_cached_content(path: &Path, content: &[u8]) -> bool {
-    let mut bytes = vec![0; content.len()];
-    Disk::default().open_read_only(path).is_ok_and(|file| {
-        file.get_length().is_ok_and(|length| length == content.len() as u64)
-            && file.read_at(&mut bytes, 0).is_ok()
-            && bytes == content
-    })
 }
 
 /// Returns the size of a [`StoredHead`] with the votes of the largest set that the ledger can have.

@@ -164,7 +164,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     pub fn check_changes(&mut self) -> Result<(), ScanError> {
         self.shared.reopen_replaced_files()?;
         self.shared.watch_index_files()?;
-        self.shared.sync_after_retained_bytes()?;
+        self.shared.watch_manifest()?;
         let retained_bytes = self.shared.count_retained_bytes();
         let is_stalled =
             std::mem::replace(&mut self.retained_bytes, retained_bytes) == retained_bytes;
@@ -216,13 +216,13 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             shared.integrity.complete_full_check(generation);
         }
         // The last sync may have copied an edit that has been reverted since.
-        Ok(shared.run_sync(|synced| shared.update_tail_copy(synced))?)
+        Ok(shared.run_sync(|synced| shared.update_manifest(synced))?)
     }
 
     fn check_certificates(&mut self, start_offset: u64) -> Result<(), ScanError> {
         let shared = self.shared.clone();
         let Range { mut start, end } = shared.certificates.find_indexes(start_offset)?;
-        let record_bytes = shared.certificates.list_files()[0].get_record_bytes() as u64;
+        let record_bytes = shared.certificates.get_file().get_record_bytes() as u64;
         while start < end {
             let indexes = start..end.min(start + CERTIFICATES_PER_READ);
             let Some(invalid) = shared.certificates.find_invalid_records(indexes.clone())? else {

@@ -16,8 +16,8 @@ use kiravale_types::{ChainState, Committee};
 use super::fingerprints::Fingerprint;
 use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
+use super::manifest::Manifest;
 use super::shared::Shared;
-use super::tail_copy::has_table_tails;
 use crate::file_system::read_from_device;
 use crate::{FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
@@ -78,7 +78,11 @@ impl Checkpoint {
 
     /// Returns `None` if the ledger in `directory` has had no usable checkpoint. It durably converts
     /// one of format 3.
-    pub fn load_file(directory: &Path, options: &LedgerOptions) -> io::Result<Option<Self>> {
+    pub fn load_file(
+        directory: &Path,
+        manifest: &Manifest,
+        options: &LedgerOptions,
+    ) -> io::Result<Option<Self>> {
         let LedgerOptions { key, disk, .. } = options;
         let path = directory.join(CHECKPOINT_FILE);
         let read_content = |domain| read_authentic_file(&path, &key.derive_key(domain, &()));
@@ -92,12 +96,10 @@ impl Checkpoint {
                 Ok(Some(checkpoint))
             }
             None if read_content(FORMAT_2_KEY_DOMAIN)?.is_some() => Ok(None),
-            None if read_from_device(&path, 0..1)?.is_empty() => {
-                match has_table_tails(directory, key)? {
-                    true => Err(new_damage_error("the checkpoint is missing".to_owned())),
-                    false => Ok(None),
-                }
-            }
+            None if read_from_device(&path, 0..1)?.is_empty() => match manifest.has_table_tails() {
+                true => Err(new_damage_error("the checkpoint is missing".to_owned())),
+                false => Ok(None),
+            },
             None => Err(new_damage_error("the checkpoint has no MAC of this key".to_owned())),
         }
     }
@@ -213,7 +215,7 @@ impl Shared {
         drop(state);
         self.start_merges(&mut catalog)?;
         drop(catalog);
-        // Only the tables' sectors in the tail copy show a start that a checkpoint has existed.
+        // Only the tables' sectors in the manifest show a start that a checkpoint has existed.
         if is_first { self.sync_head() } else { Ok(()) }
     }
 
@@ -246,6 +248,7 @@ impl Shared {
         self.is_closed.store(true, Ordering::SeqCst);
         drop(self.repair_lock.lock());
         drop(self.sync_lock.lock());
+        self.manifest.release_lock();
         let threads = std::mem::take(&mut self.catalog.lock().merge_threads);
         for thread in threads {
             self.join_task(thread);

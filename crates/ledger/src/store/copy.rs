@@ -1,7 +1,6 @@
 //! Verified, incremental copies of a ledger directory, for backups and restores.
 
 use std::ops::Range;
-use std::path::Path;
 
 use kiravale_types::merkle::Frontier;
 
@@ -10,84 +9,23 @@ use super::certificate_gaps::DueCounter;
 use super::certificates::StoredHead;
 use super::long_commit::WRITE_BYTES;
 use super::scan::ScanStart;
-use super::tail_copy::{SyncedEnd, has_tails_of_key, read_synced_end};
-use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, ScanError, StorageKey};
+use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, LedgerSource, ScanError, TornWrites};
 
 impl Ledger {
-    /// Durably appends the blocks that the ledger in `source` has beyond this one, up to its head
-    /// at the time of the call. Each is verified first, and `source` may be in use. After each
-    /// block it passes the offsets that remain to `handle_progress`.
+    /// Durably appends the blocks that `source` has beyond this ledger. Each is verified first. After
+    /// each block it passes the offsets that remain to `handle_progress`.
     pub fn copy_blocks(
         &mut self,
-        source: &Path,
+        source: &LedgerSource,
         handle_progress: impl FnMut(Range<u64>),
-    ) -> Result<(), ScanError> {
-        self.copy_with_tails(source, &mut self.open_source(source, None)?, handle_progress)
-    }
-
-    /// Like [`Ledger::copy_blocks`], for a `source` in which no write was interrupted. It refuses any damage.
-    pub fn copy_intact_blocks(
-        &mut self,
-        source: &Path,
-        handle_progress: impl FnMut(Range<u64>),
-    ) -> Result<(), ScanError> {
-        self.copy_commits(&mut self.open_source(source, None)?, handle_progress)
-    }
-
-    /// Like [`Ledger::copy_blocks`], for a `source` that may be a snapshot of a device. As in recovery,
-    /// it ends before lost or torn blocks that were never synced. It returns the number of omitted entries.
-    pub fn copy_snapshot_blocks(
-        &mut self,
-        source: &Path,
-        handle_progress: impl FnMut(Range<u64>),
-    ) -> Result<u64, ScanError> {
-        let mut scanner = self.open_source(source, None)?;
-        // The unsynced blocks of a backup are those of an interrupted run.
-        scanner.accepts_torn_writes = has_tails_of_key(source, &StorageKey::PUBLIC)?;
-        match self.copy_with_tails(source, &mut scanner, handle_progress) {
-            Err(ScanError::Corrupt(_))
-                if scanner.uncertified_entry_count.is_some()
-                    || scanner.has_lost_unsynced_blocks()? => {}
-            result => result?,
-        }
-        let entry_count = scanner.get_head().map_or(0, |head| head.header.entry_count);
-        let entry_count = scanner.uncertified_entry_count.unwrap_or(entry_count);
-        Ok(entry_count.saturating_sub(self.get_chain_state().header.entry_count))
-    }
-
-    /// Like [`Ledger::copy_commits`]. As recovery does, it takes torn sectors from `tail-copy`, and then
-    /// replaces `scanner` by one for the later blocks.
-    fn copy_with_tails(
-        &mut self,
-        source: &Path,
-        scanner: &mut LedgerScanner,
-        mut handle_progress: impl FnMut(Range<u64>),
-    ) -> Result<(), ScanError> {
-        let result = self.copy_commits(scanner, &mut handle_progress);
-        let Err(ScanError::Corrupt(corruption)) = result else { return result };
-        let Some(end) = read_synced_end(source, scanner.get_committee())? else {
-            return Err(corruption.into());
-        };
-        let byte_count = self.shared.get_byte_count();
-        match self.copy_commits(&mut self.open_source(source, Some(end))?, &mut handle_progress) {
-            Err(ScanError::Io(error)) => return Err(error.into()),
-            _ if self.shared.get_byte_count() == byte_count => return Err(corruption.into()),
-            _ => tracing::warn!(%corruption, "took a damaged sector of the source from tail-copy"),
-        }
-        *scanner = self.open_source(source, None)?;
-        scanner.accepts_torn_writes = true;
-        self.copy_commits(scanner, handle_progress)
-    }
-
-    fn open_source(
-        &self,
-        source: &Path,
-        synced_end: Option<SyncedEnd>,
-    ) -> std::io::Result<LedgerScanner> {
+    ) -> Result<TornWrites, ScanError> {
+        self.adopt_committee(source.committee.clone())?;
         let (shared, parent) = (&self.shared, self.get_chain_state().header);
         let frontier = Frontier::load(parent.entry_count, |it| shared.get_subtree_hash(it))?;
         let start = ScanStart { offset: shared.get_byte_count(), parent, frontier };
-        LedgerScanner::open_at(source, shared.get_committee(), start, synced_end)
+        let mut scanner = LedgerScanner::open_at(source.clone(), start)?;
+        self.copy_commits(&mut scanner, handle_progress)?;
+        Ok(scanner.get_torn_writes().clone())
     }
 
     fn copy_commits(
@@ -98,7 +36,7 @@ impl Ledger {
         let mut copy_commits = || {
             let (mut blocks, mut counter) = (Vec::new(), DueCounter::default());
             while let Some(block) = scanner.read_block(&mut handle_progress).transpose()? {
-                let head = scanner.take_certificate(&block);
+                let head = scanner.find_certificate(&block);
                 counter.add_block(&block, self.shared.options.certificate_interval_bytes);
                 blocks.push(block);
                 if let Some(head) = head {
@@ -155,7 +93,7 @@ impl Ledger {
         loop {
             let block = blocks.next().map(Ok).or_else(|| scanner.read_block(handle_progress));
             let block = block.expect("a scan ends at a certificate or with an error")?;
-            let head = scanner.take_certificate(&block);
+            let head = scanner.find_certificate(&block);
             encode_block(&block, &mut bytes);
             if head.is_some() || bytes.len() >= WRITE_BYTES {
                 shared.segments.overwrite_bytes(&shared.options.disk, end_offset, &bytes, true)?;

@@ -100,7 +100,7 @@ impl HistoryEdit {
 
 impl Editor<'_> {
     fn rewrite_blocks(&mut self, directory: &Path, scanner: LedgerScanner) -> io::Result<()> {
-        let (disk, segments) = (Disk::default(), scanner.segments.clone());
+        let (disk, segments) = (Disk::default(), scanner.source.segments.clone());
         let tables = Tables::open(&disk, &directory.join(INDEX_DIRECTORY))?;
         let table_height = tables.count_blocks()?;
         let original_bytes = scanner.get_byte_count();
@@ -197,7 +197,7 @@ impl Editor<'_> {
     }
 
     fn rewrite_certificates(&self, directory: &Path, committee: &Committee) -> io::Result<()> {
-        certificates::edit_heads(directory, committee, |mut stored: StoredHead| {
+        let edit = |mut stored: StoredHead| {
             let head = Arc::make_mut(&mut stored.head);
             if let Some(&(header, end_offset)) = self.boundaries.get(&head.votes.body.digest) {
                 (head.header, head.votes.body.digest) = (header, header.compute_hash());
@@ -205,7 +205,9 @@ impl Editor<'_> {
             }
             let is_cut = self.edit.kind == EditKind::TruncateSuffix;
             (!is_cut || stored.end_offset <= self.end.offset).then_some(stored)
-        })
+        };
+        certificates::edit_heads(directory, committee, edit)?;
+        super::manifest::edit_heads(directory, committee, edit)
     }
 
     fn rewrite_checkpoint(&self, directory: &Path) -> io::Result<()> {

@@ -102,8 +102,7 @@ impl Shared {
         self.check_usable()?;
         self.options.disk.check_directories().inspect_err(|error| self.record_failure(error))?;
         self.retain_foreign_history()?;
-        let files = self.tables.iter_files().chain(self.certificates.list_files());
-        for file in files.chain([&self.durable_length]) {
+        for file in self.tables.iter_files().chain([self.certificates.get_file()]) {
             if file.reopen_if_replaced()? {
                 tracing::warn!(path = ?file.get_path(), "another program replaced an open file");
                 self.options.disk.sync_parent(file.get_path())?;
@@ -127,20 +126,11 @@ impl Shared {
         self.check_usable()?;
         self.release_certificates()?;
         let table_header = || self.state.read().active.records.parent;
-        let restore_durable_length = || {
-            self.durable_length.restore_values(&[self.get_durable_length(&self.sync_lock.lock())])
-        };
-        let restore_tail_copy = || {
-            let path = self.directory.join(layout::TAIL_COPY_FILE);
-            layout::restore_file(&self.options.disk, path, &self.sync_lock.lock().tail_copy)
-        };
         let restored_paths = [
             layout::restore_format(&self.directory, &self.get_committee(), &self.options)?,
-            restore_durable_length()?,
-            restore_tail_copy()?,
+            self.restore_manifest()?,
             self.restore_checkpoint_file()?,
             self.restore_set_history()?,
-            self.certificates.restore_head_file()?,
             self.certificates.remove_excess()?,
             self.tables.remove_excess(table_header)?,
             self.segment_writer.remove_excess()?,

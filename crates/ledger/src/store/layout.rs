@@ -4,12 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
-use kiravale_types::encoding::{decode, encode};
+use kiravale_types::encoding::encode;
 use kiravale_types::{Committee, Digest, ValidatorSetHistory};
 use rustix::io::Errno;
 
 use super::certificates::read_newest_heads;
-use super::record_file::RecordFile;
+use super::manifest::{EARLIER_FILES, Manifest};
 use crate::checksum::{append_checksum, verify_checksum};
 use crate::file_system::{has_content, read_from_device};
 use crate::{DirectoryKind, Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
@@ -21,65 +21,79 @@ pub const INDEX_DIRECTORY: &str = "index";
 /// The subdirectory of a ledger that holds replaced bytes.
 pub const DISCARDED_DIRECTORY: &str = "discarded";
 pub const CERTIFICATE_FILE: &str = "certificates";
-pub const HEAD_FILE: &str = "head";
+pub const MANIFEST_FILE: &str = "manifest";
 pub const RETAINED_CERTIFICATE_FILE: &str = "retained-certificates";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
-pub const TAIL_COPY_FILE: &str = "tail-copy";
 /// Files that only version 1 has.
 const OBSOLETE_FILES: [&str; 2] = ["index/fingerprints", "unverified"];
-const DURABLE_LENGTH_FILE: &str = "durable-length";
 const FORMAT_FILE: &str = "format";
 /// The fixed names of all versions.
-pub const ROOT_FILES: [&str; 8] = [
+pub const ROOT_FILES: [&str; 9] = [
     CERTIFICATE_FILE,
-    DURABLE_LENGTH_FILE,
     FORMAT_FILE,
-    HEAD_FILE,
+    MANIFEST_FILE,
     RETAINED_CERTIFICATE_FILE,
-    TAIL_COPY_FILE,
     ValidatorSetHistory::FILE_NAME,
+    EARLIER_FILES[0],
+    EARLIER_FILES[1],
+    EARLIER_FILES[2],
     "unverified",
 ];
 pub const INDEX_FILES: [&str; 4] = ["blocks", "checkpoint", "entries", "fingerprints"];
 const MAX_CHECKED_FILE_BYTES: u64 = 4096;
 const MAGIC: [u8; 7] = *b"KVCHAIN";
-/// The version of every file in the directory. Versions 1 and 2 differ only in the checkpoint and
-/// the request index, which are rebuilt.
+/// The version of every file in the directory. Versions 1 to 3 have no manifest. The checkpoint and
+/// the request index of versions 1 and 2 are rebuilt.
 ///
 /// A validator opens its ledger before its vote log. A new kind of vote log record therefore raises
 /// this version too, so that an earlier release refuses to start instead of declaring the log lost.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+const MIN_INDEX_VERSION: u8 = 3;
 
-/// Returns the segment length of an existing ledger, or `None` if its format file is missing or
-/// damaged. It fails for another version and for another ledger.
-pub fn read_segment_bytes(directory: &Path, committee: &Committee) -> io::Result<Option<u64>> {
+/// Fails if `directory` holds another ledger, or has a later version.
+pub fn check_ledger_id(directory: &Path, committee: &Committee) -> io::Result<()> {
+    let Some((ledger_id, _)) = read_format(directory)? else { return Ok(()) };
+    let (path, expected) = (directory.display(), committee.get_ledger_id());
+    // Only certificates prove which ledger the directory holds.
+    if ledger_id == *expected
+        || read_newest_heads(
+            directory,
+            &Manifest::read_file(directory, committee, None)?,
+            committee,
+        )?
+        .iter()
+        .any(|stored| stored.is_valid(committee))
+    {
+        return Ok(());
+    }
+    let message = format!("{path} holds ledger {ledger_id}, expected {expected}");
+    Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+}
+
+/// Returns the segment length of an existing ledger, or `None` if its format file is missing or damaged.
+pub fn read_segment_bytes(directory: &Path) -> io::Result<Option<u64>> {
+    Ok(read_format(directory)?.map(|(_, segment_bytes)| segment_bytes.get()))
+}
+
+fn read_format(directory: &Path) -> io::Result<Option<(Digest, std::num::NonZeroU64)>> {
     let Some(content) = read_checked_file(&directory.join(FORMAT_FILE))? else { return Ok(None) };
     let Some([version, fields @ ..]) = content.strip_prefix(&MAGIC) else { return Ok(None) };
     if !(1..=VERSION).contains(version) {
         let message = format!("ledger has format version {version}, expected 1 to {VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
-    let (ledger_id, segment_bytes): (Digest, std::num::NonZeroU64) =
-        BorshDeserialize::deserialize(&mut &fields[..])?;
-    if ledger_id != *committee.get_ledger_id() {
-        // Only certificates prove which ledger the directory holds.
-        if read_newest_heads(directory, committee)?
-            .iter()
-            .any(|head| head.verify(committee).is_ok())
-        {
-            return Ok(None);
-        }
-        let (path, expected) = (directory.display(), committee.get_ledger_id());
-        let message = format!("{path} holds ledger {ledger_id}, expected {expected}");
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-    }
-    Ok(Some(segment_bytes.get()))
+    BorshDeserialize::deserialize(&mut &fields[..]).map(Some)
+}
+
+/// Returns the version in the format file, unless that is missing or damaged.
+pub fn read_version(directory: &Path) -> io::Result<Option<u8>> {
+    let content = read_checked_file(&directory.join(FORMAT_FILE))?.unwrap_or_default();
+    Ok(content.strip_prefix(&MAGIC).and_then(|fields| fields.first().copied()))
 }
 
 /// Returns whether the ledger in `directory` has version 1, so that no later release has opened it.
 pub fn has_first_format(directory: &Path) -> io::Result<bool> {
-    let content = read_checked_file(&directory.join(FORMAT_FILE))?.unwrap_or_default();
-    Ok(matches!(content.strip_prefix(&MAGIC), Some([1, ..])))
+    Ok(read_version(directory)? == Some(1))
 }
 
 /// Durably writes the format file, and returns its path if it had another content.
@@ -94,12 +108,13 @@ pub fn restore_format(
     restore_file(disk, directory.join(FORMAT_FILE), &content)
 }
 
-/// Returns whether the format file is intact and names another key or version, as it does after a key
-/// rotation or an upgrade. A rebuild is then no sign of damage.
-pub fn names_other_key_or_version(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+/// Returns whether the format file is intact and names another key, or a version with other indexes.
+/// A rebuild is then no sign of damage.
+pub fn has_outdated_indexes(directory: &Path, key: &StorageKey) -> io::Result<bool> {
     let content = read_checked_file(&directory.join(FORMAT_FILE))?;
     Ok(content.is_some_and(|content| {
-        content.get(MAGIC.len()) != Some(&VERSION) || !content.ends_with(&compute_key_id(key))
+        content.get(MAGIC.len()) < Some(&MIN_INDEX_VERSION)
+            || !content.ends_with(&compute_key_id(key))
     }))
 }
 
@@ -139,7 +154,7 @@ pub fn rename_denied_files(
     let mut index_names = disk.list_files(&index_directory).unwrap_or_default();
     index_names
         .retain(|name| DirectoryKind::Index.has_file_name(name) && !name.ends_with(".damaged"));
-    let paths = [HEAD_FILE, DURABLE_LENGTH_FILE, TAIL_COPY_FILE].map(|name| directory.join(name));
+    let paths = EARLIER_FILES.iter().chain(&[MANIFEST_FILE]).map(|name| directory.join(name));
     for path in index_names.iter().map(|name| index_directory.join(name)).chain(paths) {
         if let Some(error) = find_denial(&path) {
             tracing::error!(%error, "replacing a file without read permission");
@@ -151,7 +166,10 @@ pub fn rename_denied_files(
 }
 
 pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {
-    OBSOLETE_FILES.iter().try_for_each(|name| disk.remove_file(&directory.join(name)))
+    OBSOLETE_FILES
+        .iter()
+        .chain(&EARLIER_FILES)
+        .try_for_each(|name| disk.remove_file(&directory.join(name)))
 }
 
 /// Atomically and durably replaces the file and returns `path`, unless the device holds `content`.
@@ -162,20 +180,8 @@ pub fn restore_file(disk: &Disk, path: PathBuf, content: &[u8]) -> io::Result<Op
     disk.replace_file(&path, content).map(|()| Some(path))
 }
 
-/// Opens the file whose one record is a length of the block stream that has been durable. A
-/// shorter ledger is damaged, and not merely cut by a power loss.
-pub fn open_durable_length(disk: &Disk, directory: &Path) -> io::Result<RecordFile> {
-    RecordFile::open(disk, &directory.join(DURABLE_LENGTH_FILE), size_of::<u64>())
-}
-
-/// Returns the record of [`open_durable_length`], unless it is missing or damaged.
-pub fn read_durable_length(directory: &Path) -> io::Result<Option<u64>> {
-    let content = read_checked_file(&directory.join(DURABLE_LENGTH_FILE))?;
-    Ok(content.and_then(|content| decode(&content).ok()))
-}
-
 /// Reads a file that ends in a checksum. It returns `None` if the file is missing or damaged.
-fn read_checked_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+pub fn read_checked_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     let bytes = read_from_device(path, 0..MAX_CHECKED_FILE_BYTES)?;
     Ok(verify_checksum(&bytes, 0).map(<[u8]>::to_vec))
 }

@@ -6,7 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kiravale_types::{
-    BlockDraft, CertifiedHead, ChainState, Committee, Digest, Header, Position, ValidatorSetHistory,
+    BlockDraft, CertifiedHead, ChainState, Committee, Digest, Header, Height, Position,
+    ValidatorSetHistory,
 };
 
 use super::appender::{Appender, PendingCommit};
@@ -71,6 +72,13 @@ impl Ledger {
         };
         drop(ledger);
         recover_ledger(directory, next_set, options)
+    }
+
+    /// Syncs the head and, if that has reached [`LedgerSyncer::confirm_height`], marks the ledger as
+    /// closed. Dropping a ledger with a confirmed height does the same, and ignores an error.
+    pub fn close(self) -> io::Result<()> {
+        self.appender.wait_for_checkpoint();
+        self.shared.sync_final_head()
     }
 
     /// Returns the certificate of the last block, or `None` at height 0.
@@ -235,7 +243,18 @@ impl Ledger {
 impl Drop for Ledger {
     fn drop(&mut self) {
         self.appender.wait_for_checkpoint();
+        // After an error the manifest stays open, which is true.
+        if self.get_syncer().is_height_confirmed() {
+            _ = self.shared.sync_final_head();
+        }
         self.shared.close_files();
+    }
+}
+
+impl LedgerReader {
+    /// Returns a handle for syncing.
+    pub fn get_syncer(&self) -> LedgerSyncer {
+        LedgerSyncer(self.0.clone())
     }
 }
 
@@ -244,5 +263,16 @@ impl LedgerSyncer {
     /// failed or is dropped.
     pub fn sync(&self) -> io::Result<()> {
         self.0.sync_head()
+    }
+
+    /// Records that no earlier writer of the directory has committed a block above `height`. Until a
+    /// synced head reaches such a height, offline readers take the ledger for incomplete.
+    pub fn confirm_height(&self, height: Height) {
+        self.0.manifest.confirmed_height.lock().get_or_insert(height);
+    }
+
+    /// Returns whether such a height is known, as it is if the last writer closed the ledger.
+    pub fn is_height_confirmed(&self) -> bool {
+        self.0.manifest.confirmed_height.lock().is_some()
     }
 }

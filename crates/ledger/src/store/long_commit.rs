@@ -89,9 +89,8 @@ impl Ledger {
 
     /// Stores the certificate of the blocks that have been written durably since [`Self::begin_long_commit`].
     pub(super) fn finish_long_commit(&self, head: &StoredHead) -> io::Result<()> {
-        let Shared { certificates, durable_length, segment_writer, .. } = &*self.shared;
-        certificates.store_head_after_gap(head)?;
-        durable_length.write_values(0, &[head.end_offset.max(segment_writer.get_retained_end())])
+        self.shared.certificates.store_head_after_gap(head)?;
+        self.shared.sync_files(&mut self.shared.sync_lock.lock())
     }
 
     /// Returns the staged blocks and `blocks`, which end at `head`, if they are in memory. Otherwise it

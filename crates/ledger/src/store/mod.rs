@@ -1,6 +1,6 @@
 //! The ledger on disk (D2).
 //!
-//! A commit appends its blocks to the segments, overwrites the head certificate and extends the
+//! A commit appends its blocks to the segments, overwrites a head slot of the manifest and extends the
 //! in-memory part of the indexes. Every `checkpoint_interval_bytes` a background thread syncs the
 //! segments and moves that part to the derived files. Opening replays the blocks since then.
 
@@ -24,6 +24,7 @@ mod integrity;
 mod layout;
 mod ledger;
 mod long_commit;
+mod manifest;
 mod reader;
 mod record_file;
 mod recovery;
@@ -35,7 +36,7 @@ mod segment_writer;
 mod segments;
 mod set_history;
 mod shared;
-mod tail_copy;
+mod source;
 mod unit;
 mod workers;
 
@@ -48,15 +49,14 @@ pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
-pub use layout::{
-    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format, read_durable_length,
-};
+pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;
-pub use scanner::LedgerScanner;
+pub use scanner::{LedgerScanner, TornWrites};
 pub use set_history::{MissingSetChange, load_committee, store_committee, try_load_committee};
+pub use source::{LedgerEnd, LedgerSource};
 
 use crate::{DamageLog, Disk, StorageKey};
 
@@ -70,11 +70,10 @@ pub struct LedgerOptions {
     pub disk: Disk,
     /// Receives what recovery and the checks find.
     pub damage_log: DamageLog,
-    /// Whether recovery keeps in `discarded/` the unsynced bytes that it removes.
-    pub keeps_unsynced_bytes: bool,
-    /// Whether `durable-length` still covers synced bytes that are missing after recovery. Every scan
-    /// then fails until they are written again, which a ledger without catch-up needs.
-    pub keeps_lost_length: bool,
+    /// Whether only [`Ledger::copy_blocks`] extends the ledger, as in a backup. Nobody relies on its
+    /// unsynced bytes, so an interruption loses nothing and `discarded/` does not keep them. It has no
+    /// catch-up, so missing synced bytes fail every scan until they are copied again.
+    pub is_copy: bool,
     /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
@@ -88,6 +87,7 @@ pub struct LedgerOptions {
 }
 
 impl LedgerOptions {
+    const SEGMENT_BYTES: u64 = 64 << 20;
     const CERTIFICATE_INTERVAL_BYTES: u64 = 1 << 20;
 }
 
@@ -97,9 +97,8 @@ impl Default for LedgerOptions {
             key: StorageKey::PUBLIC,
             disk: Disk::default(),
             damage_log: DamageLog::default(),
-            keeps_unsynced_bytes: true,
-            keeps_lost_length: false,
-            segment_bytes: 64 << 20,
+            is_copy: false,
+            segment_bytes: Self::SEGMENT_BYTES,
             certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,
             checkpoint_interval_bytes: 64 << 20,
             cache_bytes: 16 << 20,

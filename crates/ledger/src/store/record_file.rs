@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use super::fingerprints::Fingerprint;
 use super::layout::{ignore_damage, new_damage_error};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
-use crate::file_system::{WRITE_BACK_BYTES, has_content, read_from_device};
+use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const CHECK_READ_BYTES: usize = 1 << 20;
@@ -156,16 +156,6 @@ impl RecordFile {
         let indexes = first_index..first_index + values.len() as u64;
         Ok(values.is_empty()
             || self.read_from_device(indexes)? == self.encode_values(first_index, values)?)
-    }
-
-    /// Makes `values` the only records, and returns the path if the device held anything else.
-    pub fn restore_values(&self, values: &[impl BorshSerialize]) -> io::Result<Option<PathBuf>> {
-        if has_content(&self.path, &self.encode_values(0, values)?)? {
-            return Ok(None);
-        }
-        self.write_values(0, values)?;
-        self.truncate_records(values.len() as u64)?;
-        Ok(Some(self.path.clone()))
     }
 
     /// Returns the records that hold `values` from `first_index`.

@@ -17,13 +17,13 @@ use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
+use super::manifest::{LedgerState, Manifest, ManifestWriter, has_earlier_format};
 use super::retained::{remove_trailing_hole, restore_certificates};
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::set_history::MissingSetChange;
 use super::shared::{Shared, State, read_header};
-use super::tail_copy::{read_synced_length, remove_table_tails, restore_tails};
 use super::workers::Workers;
 use crate::file_system::check_file_readable;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
@@ -36,6 +36,8 @@ struct Recovery<'a> {
     directory: &'a Path,
     committee: Arc<Committee>,
     options: LedgerOptions,
+    /// That of the last writer. Its statement claims only what is authentic.
+    manifest: Manifest,
 }
 
 pub fn recover_ledger(
@@ -45,16 +47,29 @@ pub fn recover_ledger(
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
     layout::remove_invalid_link(&directory.join(INDEX_DIRECTORY))?;
-    let is_outdated = layout::names_other_key_or_version(directory, &options.key)?;
-    if is_outdated {
-        tracing::info!("rebuilding the indexes, which have an older format or another key");
-        remove_table_tails(directory, &options)?;
-        options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
-    }
     let segment_names = options.disk.list_files(&directory.join(SEGMENT_DIRECTORY))?;
     let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
+    let is_outdated = layout::has_outdated_indexes(directory, &options.key)?;
+    let is_converted = is_outdated || has_earlier_format(directory)?;
+    let mut manifest = Manifest::read_file(directory, &committee, Some(&options.key))?;
+    manifest.remove_unauthentic_claims(&committee, options.segment_bytes);
+    if is_outdated {
+        tracing::info!("rebuilding the indexes, which have an older format or another key");
+        manifest.remove_table_tails();
+    }
+    let mut restored_paths = Vec::new();
+    if is_converted {
+        manifest.write_file(directory, &options)?;
+    } else if has_segments && !manifest.is_authentic {
+        restored_paths.push(directory.join(layout::MANIFEST_FILE));
+        options.damage_log.record_file(&restored_paths[0]);
+    }
+    if is_outdated {
+        options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
+    }
+    // This completes a conversion. Until then, each start repeats it.
     let format_path =
-        layout::restore_format(directory, &committee, &options)?.filter(|_| !is_outdated);
+        layout::restore_format(directory, &committee, &options)?.filter(|_| !is_converted);
     format_path.iter().filter(|_| has_segments).for_each(|it| options.damage_log.record_file(it));
     layout::remove_obsolete_files(&options.disk, directory)?;
     let [segment_path, index_path] =
@@ -63,26 +78,28 @@ pub fn recover_ledger(
         options.disk.create_directory(path)?;
     }
     options.disk = options.disk.pin_directories(&[directory, &segment_path, &index_path])?;
-    let restored_paths = restore_tails(directory, &options)?;
-    // After a key rotation no tail is read back, so this is the only sign of an outage of that file.
-    layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
+    restored_paths.extend(manifest.restore_tails(directory, &options)?);
+    if !manifest.covers_certificate_file(directory)? {
+        layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
+    }
     remove_trailing_hole(directory, &committee, &options)?;
     restore_certificates(directory, &committee, &options.disk)?;
-    let recovery = Recovery { directory, committee, options };
-    let durable_length = layout::read_durable_length(directory)?;
-    let durable_bytes = durable_length.unwrap_or(0);
-    let tail_copy_length = match durable_length {
-        Some(_) => None,
-        None => read_synced_length(directory, &recovery.committee, Some(&recovery.options.key))?,
-    };
-    // Without the record, any stored byte may have been synced.
+    let stored_bytes = Segments::new(directory, options.segment_bytes).find_stored_end()?;
+    manifest.remove_exceeded_end(stored_bytes);
+    let certified_offset =
+        find_last_head(directory, &manifest, &committee, Height(u64::MAX))?.get_end_offset();
+    let durable_length = manifest.get_durable_bytes();
+    // Another key's manifest still shows that its certificate was synced.
+    let synced_head_offset = manifest.get_synced_head().map_or(0, |stored| stored.end_offset);
+    let durable_bytes = durable_length.unwrap_or(synced_head_offset.min(certified_offset));
+    let mut recovery = Recovery { directory, committee, options, manifest };
+    // Without an authentic length, any stored byte may have been synced.
     let mut synced_offset = durable_length.unwrap_or(u64::MAX);
-    let mut certified_offset = 0;
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
     loop {
-        let last = find_last_head(directory, &recovery.committee, height_limit)?;
+        let last =
+            find_last_head(directory, &recovery.manifest, &recovery.committee, height_limit)?;
         let (loss, end_offset) = (last.explain_loss(durable_bytes), last.get_end_offset());
-        certified_offset = end_offset.max(certified_offset);
         let target = last.head;
         let (mut ledger, start) = recovery.open_at_checkpoint(target.as_ref())?;
         match target.clone().map_or(Ok(()), |target| replay_blocks(&mut ledger, start, target)) {
@@ -95,20 +112,25 @@ pub fn recover_ledger(
                     ledger.shared.integrity.request_full_check();
                     ledger.lost_positions = Some(start..end);
                 } else {
-                    ledger.shared.report_edited_certificates(target.as_ref())?;
+                    ledger
+                        .shared
+                        .report_edited_certificates(&recovery.manifest, target.as_ref())?;
                 }
                 restored_paths.iter().for_each(|path| ledger.shared.record_restored_file(path));
                 ledger.is_new = format_path.is_some() && !has_segments;
                 // Bytes that belong to no block would stay retained, and count as a loss at each start.
                 let max_retained_end = match durable_length {
                     Some(_) => u64::MAX,
-                    None => (ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset))
-                        .max(tail_copy_length.unwrap_or(0)),
+                    None => ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset),
                 };
                 // The volume of missing blocks may yet be mounted.
                 let min_retained_end = certified_offset.min(durable_bytes);
+                if ledger.lost_positions.is_none() && recovery.is_last_commit(end_offset) {
+                    ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
+                }
                 return finish_recovery(
                     ledger,
+                    &recovery.manifest,
                     target,
                     synced_offset,
                     min_retained_end,
@@ -132,9 +154,23 @@ pub fn recover_ledger(
 }
 
 impl Recovery<'_> {
+    /// Returns whether the last writer has relied on no block after `end_offset`.
+    fn is_last_commit(&self, end_offset: u64) -> bool {
+        match self.manifest.get_state() {
+            Some(LedgerState::Closed) => self.manifest.get_durable_bytes() == Some(end_offset),
+            Some(LedgerState::Open) => self.options.is_copy,
+            Some(LedgerState::Unconfirmed) | None => false,
+        }
+    }
+
     /// Uses the stored checkpoint if it is authentic and not above `target`, and else the genesis.
-    fn open_at_checkpoint(&self, target: Option<&StoredHead>) -> io::Result<(Ledger, ScanStart)> {
-        if let Some(checkpoint) = Checkpoint::load_file(self.directory, &self.options).transpose() {
+    fn open_at_checkpoint(
+        &mut self,
+        target: Option<&StoredHead>,
+    ) -> io::Result<(Ledger, ScanStart)> {
+        if let Some(checkpoint) =
+            Checkpoint::load_file(self.directory, &self.manifest, &self.options).transpose()
+        {
             match checkpoint.and_then(|checkpoint| self.load_checkpoint(checkpoint, target)) {
                 Err(error) if is_damage(&error) => {
                     self.options.damage_log.record_file(Path::new(INDEX_DIRECTORY));
@@ -143,7 +179,10 @@ impl Recovery<'_> {
                 result => return result,
             }
         }
-        remove_table_tails(self.directory, &self.options)?;
+        if self.manifest.has_table_tails() {
+            self.manifest.remove_table_tails();
+            self.manifest.write_file(self.directory, &self.options)?;
+        }
         // The old checkpoint must not outlive the files that it describes.
         self.options.disk.remove_file(&self.directory.join(CHECKPOINT_FILE))?;
         self.options.disk.sync_directory(&self.directory.join(INDEX_DIRECTORY))?;
@@ -229,7 +268,7 @@ impl Recovery<'_> {
             state: RwLock::new(state),
             catalog: Mutex::new(Catalog::new(checkpoint)),
             integrity: Default::default(),
-            durable_length: layout::open_durable_length(&options.disk, directory)?,
+            manifest: ManifestWriter::new(directory),
             staged_end: Mutex::default(),
             sync_lock: Mutex::default(),
             repair_lock: Mutex::default(),
@@ -301,6 +340,7 @@ fn replay_blocks(
 /// `min_retained_end` count as retained even if they are missing.
 fn finish_recovery(
     ledger: Ledger,
+    manifest: &Manifest,
     head: Option<StoredHead>,
     synced_offset: u64,
     min_retained_end: u64,
@@ -313,25 +353,23 @@ fn finish_recovery(
     drop(state);
     shared.segment_writer.mark_unsynced(offsets.clone())?;
     shared.sync_head()?;
-    let stored_end = match shared.options.keeps_lost_length {
+    let stored_end = match shared.options.is_copy {
         true => max_retained_end,
-        false => shared.segment_writer.find_stored_end()?.clamp(min_retained_end, max_retained_end),
+        false => shared.segments.find_stored_end()?.clamp(min_retained_end, max_retained_end),
     };
-    // Each checkpoint syncs, which bounds the effect of an outdated or edited `durable-length`.
+    // Each checkpoint syncs, which bounds the effect of an outdated manifest.
     let max_unsynced_bytes = REPLAY_CHECKPOINT_INTERVALS * shared.options.checkpoint_interval_bytes;
     let synced_offset = synced_offset.max(offsets.end.saturating_sub(max_unsynced_bytes));
     if synced_offset > offsets.end {
-        shared.retain_certificates(head.as_ref().map_or(Height(0), |it| it.head.header.height))?;
+        shared.retain_certificates(
+            manifest,
+            head.as_ref().map_or(Height(0), |it| it.head.header.height),
+        )?;
     }
     shared.certificates.reset_head(head.as_ref(), synced_offset, &shared.get_committee())?;
     shared.options.disk.sync_directory(&shared.directory)?;
     let retained_end = synced_offset.min(stored_end).max(offsets.end);
-    shared.segment_writer.truncate_stream(
-        offsets.end,
-        retained_end,
-        shared.options.keeps_unsynced_bytes,
-    )?;
-    shared.durable_length.restore_values(&[retained_end])?;
+    shared.segment_writer.truncate_stream(offsets.end, retained_end, !shared.options.is_copy)?;
     shared.sync_head()?;
     shared.restore_set_history()?;
     shared.state.write().chain_state = ledger.get_chain_state();

@@ -16,7 +16,8 @@ use super::block_codec::count_block_bytes;
 use super::certificates::{StoredHead, get_content_bytes};
 use super::failure::PlannedReopening;
 use super::fingerprints::Fingerprint;
-use super::layout::{self, CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
+use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
+use super::manifest::Manifest;
 use super::record_file::RecordFile;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::shared::Shared;
@@ -69,11 +70,10 @@ pub fn restore_certificates(
 
 impl Shared {
     /// Durably copies the certificates above `height`, which recovery then removes from their files.
-    pub fn retain_certificates(&self, height: Height) -> io::Result<()> {
-        let [sparse_file, head_file] = self.certificates.list_files();
+    pub fn retain_certificates(&self, manifest: &Manifest, height: Height) -> io::Result<()> {
+        let sparse_file = self.certificates.get_file();
         let last_height = find_last_height(sparse_file, &self.get_committee())?.max(height);
-        let heads: Vec<_> = iter_records(head_file, 0)?.collect::<io::Result<_>>()?;
-        let head = (heads.into_iter().map(|(_, stored)| stored))
+        let head = (manifest.list_heads().into_iter())
             .filter(|it| it.head.header.height > last_height && it.is_valid(&self.get_committee()))
             .max_by_key(|stored| stored.head.header.height);
         let mut records =
@@ -101,19 +101,9 @@ impl Shared {
         self.segment_writer.get_retained_end().saturating_sub(self.get_byte_count())
     }
 
-    /// Syncs once the head has reached the end of the retained bytes. `durable-length` covers them, so
-    /// an offline scan expects a sparse certificate that does too.
-    pub fn sync_after_retained_bytes(&self) -> io::Result<()> {
-        let retained_end = self.segment_writer.get_retained_end();
-        let is_due = self.count_retained_bytes() == 0
-            && self.sync_lock.try_lock().is_some_and(|synced| synced.durable_bytes < retained_end);
-        if is_due { self.sync_head() } else { Ok(()) }
-    }
-
     /// Returns the offset after the stored blocks that continue the hash chain from `head`.
     pub fn find_chain_end(&self, head: Option<&StoredHead>) -> io::Result<u64> {
-        let (start, stored_end) =
-            (self.load_scan_start(head)?, self.segment_writer.find_stored_end()?);
+        let (start, stored_end) = (self.load_scan_start(head)?, self.segments.find_stored_end()?);
         let (segments, mut end_offset) = (self.segments.with_read_ahead(), start.offset);
         for block in
             BlockScan::new(segments, &self.get_committee(), start, stored_end, Workers::default())
@@ -128,7 +118,7 @@ impl Shared {
     }
 
     /// Stops the ledger if another program has stored blocks or certificates beyond its head. It first
-    /// extends `durable-length` over them, so that recovery retains them even if they are incomplete.
+    /// extends the durable length over them, so that recovery retains them even if they are incomplete.
     /// The caller holds `repair_lock`.
     pub fn retain_foreign_history(&self) -> io::Result<()> {
         let height = self.state.read().chain_state.header.height;
@@ -138,11 +128,11 @@ impl Shared {
             return Ok(());
         };
         self.run_sync(|synced| {
-            let stored_length = layout::read_durable_length(&self.directory)?.unwrap_or(0);
-            let length = end_offset.max(stored_length).max(self.get_durable_length(synced));
-            self.durable_length.reopen_if_replaced()?;
-            self.durable_length.restore_values(&[length])?;
-            self.durable_length.sync_data()?;
+            let key = Some(&self.options.key);
+            let stored = Manifest::read_file(&self.directory, &self.get_committee(), key)?;
+            let stored_length = stored.get_durable_bytes().filter(|_| stored.is_authentic);
+            self.segment_writer.extend_retained_end(end_offset.max(stored_length.unwrap_or(0)));
+            self.update_manifest(synced)?;
             Err(self.record_reopening("another program has stored later blocks or certificates"))
         })
     }

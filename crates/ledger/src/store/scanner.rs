@@ -5,17 +5,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
-use kiravale_types::{CertifiedHead, Committee, Height};
+use kiravale_types::{CertifiedHead, Committee};
 
 use super::block_codec::{LENGTH_BYTES, peek_block_bytes};
 use super::certificate_gaps::{CertificateGap, GapFinder};
-use super::certificates::{LastHead, SparseFile, StoredHead, find_last_head, is_head_file_damaged};
-use super::layout::{self, SEGMENT_DIRECTORY};
+use super::certificates::{SparseFile, StoredHead};
+use super::layout::ignore_damage;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
-use super::segments::Segments;
-use super::tail_copy::{SyncedEnd, read_synced_end, read_synced_length};
 use super::workers::Workers;
-use crate::{Corruption, LedgerBlock, LedgerOptions, ScanError};
+use crate::{Corruption, LedgerBlock, LedgerSource, ScanError};
 
 /// Bounds the memory of the blocks that wait for their certificate.
 const MAX_WITHHELD_BYTES: u64 = 256 << 20;
@@ -28,19 +26,10 @@ const HEAD_BATCH_LENGTH: usize = 64;
 /// certificate. It ends after the first error. The blocks are certified history only if it ends
 /// without one.
 pub struct LedgerScanner {
-    pub(super) segments: Segments,
-    committee: Arc<Committee>,
-    target: Option<StoredHead>,
-    /// Why the ledger should not end at `target`.
+    pub(super) source: LedgerSource,
+    /// Why the ledger should not end at the source's last certificate.
     lost_suffix: Option<String>,
-    /// Whether a certificate above `target` may have been lost from the head file.
-    has_damaged_head: bool,
-    /// The entry count after the blocks whose certificate that file has lost, once the scan has failed there.
-    pub(super) uncertified_entry_count: Option<u64>,
-    /// The length of the block stream that has been synced, if it is known.
-    durable_length: Option<u64>,
-    /// Whether any damage of unsynced blocks counts as their loss, and not only missing bytes.
-    pub(super) accepts_torn_writes: bool,
+    torn_writes: TornWrites,
     /// `None` after the end or an error.
     scan: Option<BlockScan>,
     cursor: HeadCursor<Box<dyn Iterator<Item = StoredHead> + Send>>,
@@ -48,61 +37,49 @@ pub struct LedgerScanner {
     blocks: std::vec::IntoIter<LedgerBlock>,
 }
 
+/// The damage that a scan has passed after [`LedgerSource::accept_torn_writes`].
+#[derive(Debug, Default, Clone)]
+pub struct TornWrites {
+    /// The failure in the last synced sector, whose certified bytes the manifest has supplied.
+    pub sector_corruption: Option<Corruption>,
+    /// The failure in blocks that were never synced, before which the scan has ended.
+    pub suffix_corruption: Option<Corruption>,
+    /// Whether a power loss explains that: the block lacks bytes, or follows a torn sector.
+    pub is_suffix_explained: bool,
+    /// The certified entries after the end of the scan.
+    pub omitted_entry_count: u64,
+}
+
 impl LedgerScanner {
-    /// Opens `directory`, the `ledger` directory inside a data directory. Its validator may run.
+    /// Opens `directory`, the `ledger` directory inside a data directory. Its validator may run. Only a
+    /// [`LedgerSource`] tells whether the ledger has all the commits of that validator.
     pub fn open(directory: &Path, committee: Arc<Committee>) -> io::Result<Self> {
-        let start = ScanStart::new_genesis(&committee);
-        Self::open_at(directory, committee, start, None)
+        LedgerSource::read_end(directory, committee, &mut 0)?.scan_blocks()
     }
 
-    /// With `synced_end` it reads only up to that, and not the sectors that a power loss may have torn.
-    pub(super) fn open_at(
-        directory: &Path,
-        committee: Arc<Committee>,
-        start: ScanStart,
-        synced_end: Option<SyncedEnd>,
-    ) -> io::Result<Self> {
-        if !directory.join(SEGMENT_DIRECTORY).is_dir() {
-            let message = format!("{} holds no ledger", directory.display());
-            return Err(io::Error::new(io::ErrorKind::NotFound, message));
-        }
-        let segment_bytes = layout::read_segment_bytes(directory, &committee)?;
-        let committee = super::set_history::load_complete_committee(directory, committee)?;
-        let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
-        let segments = Segments::new(directory, segment_bytes).with_read_ahead().without_repair();
-        let durable_length = layout::read_durable_length(directory)?;
-        // Each sync also stores its certificate in `tail-copy`.
-        let synced_length = match durable_length {
-            None => read_synced_length(directory, &committee, None)?,
-            length => length,
-        };
-        let has_damaged_head = synced_end.is_none() && is_head_file_damaged(directory, &committee)?;
-        let (last, segments) = match synced_end {
-            None => (find_last_head(directory, &committee, Height(u64::MAX))?, segments),
-            Some(SyncedEnd { head, stream_bytes }) => {
-                let segments = segments.with_end(head.end_offset, stream_bytes);
-                (LastHead { head: Some(head), has_forged_successor: false }, segments)
-            }
-        };
-        let end_offset = last.get_end_offset();
-        let mut lost_suffix =
-            last.explain_loss(synced_length.filter(|&it| it > start.offset).unwrap_or(0));
-        if let (None, None) = (&lost_suffix, synced_length)
-            && let offset = end_offset.max(start.offset)
-            && !segments.read_available(offset..offset.saturating_add(1))?.is_empty()
-        {
-            lost_suffix = Some(format!(
-                "the certified blocks end at byte {end_offset}, and later bytes may have been synced: \
-                 durable-length is missing or damaged"
-            ));
-        }
+    pub(super) fn open_at(source: LedgerSource, start: ScanStart) -> io::Result<Self> {
+        let LedgerSource { directory, committee, segments, manifest, last, .. } = &source;
+        let (durable_bytes, end_offset) = (manifest.get_durable_bytes(), last.get_end_offset());
+        let lost_suffix =
+            last.explain_loss(durable_bytes.filter(|&it| it > start.offset).unwrap_or(0));
         let workers = Workers::spawn_for_scan(end_offset.saturating_sub(start.offset))?;
-        let file = layout::ignore_damage(SparseFile::open_read_only(directory, &committee))?;
+        let file = ignore_damage(SparseFile::open_read_only(directory, committee))?;
         let heads =
             iter_valid_heads(file.as_ref(), start.offset + 1, committee.clone(), workers.clone())?;
+        let mut synced_head = (manifest.get_synced_head().cloned())
+            .filter(|it| it.end_offset > start.offset && it.is_valid(committee));
         let (record_sender, records) = mpsc::channel();
+        let send_record =
+            move |record| record_sender.send(record).expect("the scanner owns both ends");
         let mut heads = heads.peekable();
         let heads = std::iter::from_fn(move || {
+            // The manifest supplies the last synced certificate if its record is torn.
+            let next_offset = heads.peek().map_or(end_offset, |(_, it)| it.end_offset);
+            let synced = synced_head.take_if(|it| it.end_offset <= next_offset);
+            if let Some(stored) = synced.filter(|it| it.end_offset < next_offset.min(end_offset)) {
+                send_record(None);
+                return Some(stored);
+            }
             let (mut index, stored) = heads.next()?;
             // This record ends the scan. Unless it is in order, it and its successors are part of a gap.
             while stored.end_offset >= end_offset
@@ -110,25 +87,20 @@ impl LedgerScanner {
             {
                 index = later.0;
             }
-            record_sender.send((index, stored.end_offset)).expect("the scanner owns both ends");
+            send_record(Some((index, stored.end_offset)));
             Some(stored)
         });
-        let checked_length = synced_length.filter(|_| start.offset == 0).unwrap_or(0);
-        let gap_finder = GapFinder::new(directory, file, records, checked_length)?;
+        let checked_length = durable_bytes.filter(|_| start.offset == 0).unwrap_or(0);
+        let gap_finder = GapFinder::new(&source, file, records, checked_length)?;
         let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
         let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(
             heads.chain(last.head.clone().filter(|it| it.head.header.height > start.parent.height)),
         );
-        let scan = BlockScan::new(segments.clone(), &committee, start.clone(), end_offset, workers);
+        let scan = BlockScan::new(segments.clone(), committee, start.clone(), end_offset, workers);
         Ok(Self {
-            segments,
-            committee,
+            source,
             lost_suffix,
-            has_damaged_head,
-            uncertified_entry_count: None,
-            durable_length,
-            accepts_torn_writes: false,
-            target: last.head,
+            torn_writes: TornWrites::default(),
             scan: Some(scan),
             cursor: HeadCursor::new(start, heads),
             gap_finder,
@@ -138,17 +110,17 @@ impl LedgerScanner {
 
     /// Returns the verified certificate of the last block, or `None` for an empty ledger.
     pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
-        self.target.as_ref().map(|stored| &stored.head)
+        self.source.last.head.as_ref().map(|stored| &stored.head)
     }
 
     /// Returns the newest validator set that the directory or the caller knows.
     pub fn get_committee(&self) -> &Arc<Committee> {
-        &self.committee
+        &self.source.committee
     }
 
     /// Returns the length of the block stream up to that block.
     pub fn get_byte_count(&self) -> u64 {
-        self.target.as_ref().map_or(0, |stored| stored.end_offset)
+        self.source.last.head.as_ref().map_or(0, |stored| stored.end_offset)
     }
 
     /// Returns the number of bytes that have been verified.
@@ -161,60 +133,14 @@ impl LedgerScanner {
         &self.gap_finder.gaps
     }
 
-    /// Returns whether a power loss or a snapshot of the device explains the failure of the scan: it
-    /// has lost blocks that were never synced.
-    pub(super) fn has_lost_unsynced_blocks(&self) -> io::Result<bool> {
-        let offsets = self.get_verified_bytes()..self.get_byte_count();
-        Ok(self.durable_length.is_some_and(|length| length <= offsets.start)
-            && (self.accepts_torn_writes || self.segments.has_lost_writes(offsets)?))
-    }
-
-    /// Returns whether the block at which the scan has failed was never synced, and lacks bytes as it
-    /// would after a power loss. An editor can cause the same.
-    pub fn is_failed_block_unwritten(&self) -> io::Result<bool> {
-        let start = self.cursor.get_offset();
-        let prefix = self.segments.read_available(start..start + LENGTH_BYTES as u64)?;
-        let length = peek_block_bytes(&prefix).filter(|&length| length > LENGTH_BYTES as u64);
-        let end = start.saturating_add(length.unwrap_or(u64::MAX)).min(self.get_byte_count());
-        Ok(start < end
-            && self.has_lost_unsynced_blocks()?
-            && self.segments.has_lost_writes(start..end)?)
-    }
-
-    /// After a failed scan of `directory`, passes the further blocks up to its last sync to `visit`, with
-    /// the last sector from `tail-copy`. If they verify, it returns a scanner of the later blocks.
-    pub fn resume_with_tail_copy(
-        &self,
-        directory: &Path,
-        mut visit: impl FnMut(LedgerBlock),
-    ) -> io::Result<Option<Self>> {
-        let (committee, start) = (self.committee.clone(), self.cursor.certified.clone());
-        let end = read_synced_end(directory, &committee)?;
-        let end = end.filter(|end| end.head.end_offset > start.offset);
-        let has_yielded_later_blocks =
-            self.cursor.get_offset() - start.offset >= MAX_WITHHELD_BYTES;
-        if end.is_none() || has_yielded_later_blocks {
-            return Ok(None);
-        }
-        let mut scanner = Self::open_at(directory, committee.clone(), start, end)?;
-        match scanner.try_for_each(|block| block.map(&mut visit)) {
-            Ok(()) if scanner.get_verified_bytes() > self.get_verified_bytes() => {
-                let start = scanner.cursor.certified.clone();
-                let height = start.parent.height;
-                let mut later = Self::open_at(directory, committee, start, None)?;
-                // The last certificate may be torn too.
-                later.target =
-                    later.target.filter(|it| it.head.header.height > height).or(scanner.target);
-                Ok(Some(later))
-            }
-            Err(ScanError::Io(error)) => Err(error),
-            _ => Ok(None),
-        }
+    /// Returns the damage that the scan has passed so far.
+    pub fn get_torn_writes(&self) -> &TornWrites {
+        &self.torn_writes
     }
 
     /// Returns the certificate of `block`, the last one returned, if one is stored.
-    pub(super) fn take_certificate(&mut self, block: &LedgerBlock) -> Option<Arc<CertifiedHead>> {
-        self.cursor.head.take_if(|head| head.header.height == block.get_header().height)
+    pub(super) fn find_certificate(&self, block: &LedgerBlock) -> Option<Arc<CertifiedHead>> {
+        self.cursor.head.clone().filter(|head| head.header.height == block.get_header().height)
     }
 
     /// Like [`Iterator::next`]. It may read many blocks ahead, and passes the offsets that remain
@@ -223,15 +149,65 @@ impl LedgerScanner {
         &mut self,
         handle_progress: &mut impl FnMut(Range<u64>),
     ) -> Option<Result<LedgerBlock, ScanError>> {
-        if self.blocks.len() == 0 {
+        while self.blocks.len() == 0 {
             let mut scan = self.scan.take()?;
-            match self.read_blocks(&mut scan, handle_progress) {
-                Ok(blocks) => self.blocks = blocks.into_iter(),
-                Err(error) => return Some(Err(error)),
+            let result = match self.read_blocks(&mut scan, handle_progress) {
+                Ok(blocks) if blocks.is_empty() => self.check_end(),
+                Ok(blocks) => {
+                    (self.blocks, self.scan) = (blocks.into_iter(), Some(scan));
+                    Ok(())
+                }
+                Err(ScanError::Corrupt(corruption)) => self.pass_torn_write(corruption),
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                return Some(Err(error));
             }
-            self.scan = Some(scan);
         }
         self.blocks.next().map(Ok)
+    }
+
+    /// Repeats the blocks since the last certificate with the manifest's copy of the last synced sector,
+    /// or ends the scan before unsynced blocks. It fails if neither applies.
+    fn pass_torn_write(&mut self, corruption: Corruption) -> Result<(), ScanError> {
+        let (source, start) = (&self.source, self.cursor.certified.clone());
+        let has_yielded_later_blocks =
+            self.cursor.get_offset() - start.offset >= MAX_WITHHELD_BYTES;
+        if !source.accepts_torn_writes || has_yielded_later_blocks || self.lost_suffix.is_some() {
+            return Err(corruption.into());
+        }
+        let has_torn_sector = self.torn_writes.sector_corruption.is_some();
+        if source.get_durable_bytes().is_some_and(|length| length <= start.offset) {
+            let entry_count = self.get_head().map_or(0, |head| head.header.entry_count);
+            self.torn_writes = TornWrites {
+                sector_corruption: self.torn_writes.sector_corruption.take(),
+                suffix_corruption: Some(corruption),
+                is_suffix_explained: has_torn_sector || self.is_failed_block_unwritten()?,
+                omitted_entry_count: entry_count.saturating_sub(start.parent.entry_count),
+            };
+            let head = self.cursor.head.clone();
+            self.source.last.head = head.map(|head| StoredHead { end_offset: start.offset, head });
+            return Ok(());
+        }
+        let tail = source.manifest.find_stream_tail(&source.directory)?;
+        let Some((offset, bytes)) = tail.filter(|_| !has_torn_sector) else {
+            return Err(self.torn_writes.sector_corruption.take().unwrap_or(corruption).into());
+        };
+        let segments = source.segments.with_substitute(offset, bytes);
+        let mut resumed = Self::open_at(LedgerSource { segments, ..source.clone() }, start)?;
+        resumed.gap_finder.gaps = std::mem::take(&mut self.gap_finder.gaps);
+        resumed.torn_writes.sector_corruption = Some(corruption);
+        *self = resumed;
+        Ok(())
+    }
+
+    /// Returns whether the block at which the scan has failed lacks bytes, as it would after a power loss.
+    fn is_failed_block_unwritten(&self) -> io::Result<bool> {
+        let (segments, start) = (&self.source.segments, self.cursor.get_offset());
+        let prefix = segments.read_available(start..start + LENGTH_BYTES as u64)?;
+        let length = peek_block_bytes(&prefix).filter(|&length| length > LENGTH_BYTES as u64);
+        let end = start.saturating_add(length.unwrap_or(u64::MAX)).min(self.get_byte_count());
+        Ok(start < end && segments.has_lost_writes(start..end)?)
     }
 
     /// Returns the blocks up to the next certificate, or none at the end.
@@ -252,24 +228,18 @@ impl LedgerScanner {
             }
         }
         self.cursor.finish()?;
-        if self.lost_suffix.is_none() && !self.has_damaged_head {
-            return Ok(blocks);
-        }
-        let start = self.cursor.certified.clone();
-        let parent = start.parent;
-        let (segments, end_offset) = (self.segments.clone(), start.offset + MAX_SEARCH_BYTES);
+        Ok(blocks)
+    }
+
+    /// Fails if the ledger once reached beyond its last certificate.
+    fn check_end(&self) -> Result<(), ScanError> {
+        let Some(reason) = &self.lost_suffix else { return Ok(()) };
+        let (LedgerSource { segments, committee, .. }, start) =
+            (&self.source, self.cursor.certified.clone());
+        let (parent, end_offset) = (start.parent, start.offset + MAX_SEARCH_BYTES);
         let suffix =
-            BlockScan::new(segments, &self.committee, start, end_offset, Workers::default());
+            BlockScan::new(segments.clone(), committee, start, end_offset, Workers::default());
         let suffix: Vec<_> = suffix.map_while(Result::ok).collect();
-        let entry_count = suffix.last().map_or(0, |block| block.get_header().entry_count);
-        let reason = match &self.lost_suffix {
-            Some(reason) => reason.as_str(),
-            None if entry_count <= parent.entry_count => return Ok(blocks),
-            None => {
-                self.uncertified_entry_count = Some(entry_count);
-                "later entries are stored, but the file `head` with their certificate is missing or damaged"
-            }
-        };
         Err(Corruption::new_after(&parent, 0, reason).blame_forged_entry(&suffix).into())
     }
 }

@@ -100,7 +100,8 @@ impl SegmentWriter {
         self.retained_end.store(retained_end, Ordering::Relaxed);
         self.unsynced.lock().clear();
         let (last_index, last_length) = self.segments.split_offset(retained_end.max(length));
-        for index in self.list_indexes()?.into_iter().filter(|&index| index >= last_index) {
+        for index in self.segments.list_indexes()?.into_iter().filter(|&index| index >= last_index)
+        {
             let path = self.segments.get_path(index);
             let kept_bytes = if index == last_index { last_length } else { 0 };
             let has_excess = Fingerprint::read(&path)?.length > kept_bytes;
@@ -121,12 +122,9 @@ impl SegmentWriter {
         self.disk.sync_directory(&self.segments.directory)
     }
 
-    /// Returns the offset after the last stored byte.
-    pub fn find_stored_end(&self) -> io::Result<u64> {
-        let Some(index) = self.list_indexes()?.into_iter().max() else { return Ok(0) };
-        let segment_bytes = self.segments.get_segment_bytes();
-        let length = Fingerprint::read(&self.segments.get_path(index))?.length.min(segment_bytes);
-        Ok(index.saturating_mul(segment_bytes).saturating_add(length))
+    /// Makes the bytes before `offset` count as retained.
+    pub fn extend_retained_end(&self, offset: u64) {
+        self.retained_end.fetch_max(offset, Ordering::Relaxed);
     }
 
     pub fn get_retained_end(&self) -> u64 {
@@ -207,12 +205,6 @@ impl SegmentWriter {
         let after = Fingerprint::new(&file.get_metadata()?);
         fingerprints.set_fingerprint(index, is_known.then_some(after));
         Ok(())
-    }
-
-    /// Power loss can leave a gap in the names, so every name is examined.
-    fn list_indexes(&self) -> io::Result<Vec<u64>> {
-        let names = self.disk.list_files(&self.segments.directory)?;
-        Ok(names.iter().filter_map(|name| name.strip_suffix(".segment")?.parse().ok()).collect())
     }
 
     /// Returns the open file of segment `index`, or opens it for appends after `length` bytes. Any

@@ -29,8 +29,8 @@ pub struct Segments {
     /// Held during a read that bypasses the page cache. The vote log's fsync then queues behind one
     /// read of a check, however many threads hash.
     device_lock: Arc<Mutex<()>>,
-    /// An offset, and the bytes that replace the stream from there.
-    substitute_end: Option<(u64, Bytes)>,
+    /// An offset, and the bytes that replace those of the stream there.
+    substitute: Option<(u64, Bytes)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -51,7 +51,7 @@ impl Segments {
             access: Access::Random,
             is_repairable: true,
             device_lock: Arc::default(),
-            substitute_end: None,
+            substitute: None,
         }
     }
 
@@ -71,10 +71,22 @@ impl Segments {
         Self { is_repairable: false, ..self.clone() }
     }
 
-    /// Returns a reader whose stream ends at `end_offset` with `bytes`, whatever the files hold there.
-    pub fn with_end(&self, end_offset: u64, bytes: Bytes) -> Self {
-        let offset = end_offset.saturating_sub(bytes.len() as u64);
-        Self { substitute_end: Some((offset, bytes)), ..self.clone() }
+    /// Returns a reader whose stream has `bytes` at `offset`, whatever the files hold there.
+    pub fn with_substitute(&self, offset: u64, bytes: Bytes) -> Self {
+        Self { substitute: Some((offset, bytes)), ..self.clone() }
+    }
+
+    /// Power loss can leave a gap in the names, so every name is examined.
+    pub fn list_indexes(&self) -> io::Result<Vec<u64>> {
+        let names = Disk::default().list_files(&self.directory)?;
+        Ok(names.iter().filter_map(|name| name.strip_suffix(".segment")?.parse().ok()).collect())
+    }
+
+    /// Returns the offset after the last stored byte.
+    pub fn find_stored_end(&self) -> io::Result<u64> {
+        let Some(index) = self.list_indexes()?.into_iter().max() else { return Ok(0) };
+        let length = Fingerprint::read(&self.get_path(index))?.length.min(self.segment_bytes);
+        Ok(index.saturating_mul(self.segment_bytes).saturating_add(length))
     }
 
     pub fn get_segment_bytes(&self) -> u64 {
@@ -87,16 +99,18 @@ impl Segments {
 
     /// Returns the bytes at `offsets`, up to the first one that is missing.
     pub fn read_available(&self, offsets: Range<u64>) -> io::Result<Bytes> {
-        let Some((offset, bytes)) = self.substitute_end.as_ref().filter(|it| it.0 < offsets.end)
-        else {
+        let Some((offset, bytes)) = &self.substitute else { return self.read_stored(offsets) };
+        let (start, end) =
+            (offsets.start.max(*offset), offsets.end.min(offset + bytes.len() as u64));
+        if start >= end {
             return self.read_stored(offsets);
-        };
-        let stored = self.read_stored(offsets.start..*offset)?;
-        let Some(start) = (offsets.start + stored.len() as u64).checked_sub(*offset) else {
-            return Ok(stored);
-        };
-        let end = (offsets.end - offset).min(bytes.len() as u64);
-        Ok([&stored, bytes.get(start as usize..end as usize).unwrap_or_default()].concat().into())
+        }
+        let before = self.read_stored(offsets.start..start)?;
+        if offsets.start + (before.len() as u64) < start {
+            return Ok(before);
+        }
+        let substitute = bytes.slice((start - offset) as usize..(end - offset) as usize);
+        Ok([before, substitute, self.read_stored(end..offsets.end)?].concat().into())
     }
 
     fn read_stored(&self, mut offsets: Range<u64>) -> io::Result<Bytes> {

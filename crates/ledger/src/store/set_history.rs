@@ -15,6 +15,7 @@ use kiravale_types::{
 
 use super::certificates::{find_last_head, read_newest_heads};
 use super::layout;
+use super::manifest::Manifest;
 use super::reader::LedgerReader;
 use super::scan::contains_entry;
 use super::segments::Segments;
@@ -98,13 +99,13 @@ pub(super) fn load_complete_committee(
     known: Arc<Committee>,
 ) -> io::Result<Arc<Committee>> {
     // It fails for another ledger, whose heads name unknown sets too.
-    let segment_bytes = layout::read_segment_bytes(directory, &known)?;
-    let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::default().segment_bytes);
+    layout::check_ledger_id(directory, &known)?;
     let committee = try_load_committee(directory, known)?;
-    let names_unknown_set = read_newest_heads(directory, &committee)?
+    let manifest = Manifest::read_file(directory, &committee, None)?;
+    let names_unknown_set = read_newest_heads(directory, &manifest, &committee)?
         .iter()
-        .any(|head| matches!(head.verify(&committee), Err(CertificateError::ValidatorSet(_))));
-    if names_unknown_set && has_later_seal(directory, segment_bytes, &committee)? {
+        .any(|it| matches!(it.head.verify(&committee), Err(CertificateError::ValidatorSet(_))));
+    if names_unknown_set && has_later_seal(directory, &manifest, &committee)? {
         return Err(io::Error::other(MissingSetChange(committee.get_number())));
     }
     Ok(committee)
@@ -112,10 +113,14 @@ pub(super) fn load_complete_committee(
 
 /// Returns whether the last blocks that `committee` certifies, or those after them, hold a seal of a
 /// later set that one of its validators has signed. An editor can forge a head, but not that.
-fn has_later_seal(directory: &Path, segment_bytes: u64, committee: &Committee) -> io::Result<bool> {
-    let last = find_last_head(directory, committee, Height(u64::MAX))?.head;
+fn has_later_seal(
+    directory: &Path,
+    manifest: &Manifest,
+    committee: &Committee,
+) -> io::Result<bool> {
+    let last = find_last_head(directory, manifest, committee, Height(u64::MAX))?.head;
     let last_height = last.map_or(Height(0), |stored| stored.head.header.height);
-    let offset = find_last_head(directory, committee, last_height)?.get_end_offset();
+    let offset = find_last_head(directory, manifest, committee, last_height)?.get_end_offset();
     let is_later_seal = |entry: &Request| {
         entry.get_kind() == EntryKind::SetChange
             && decode(entry.get_payload())
@@ -123,6 +128,8 @@ fn has_later_seal(directory: &Path, segment_bytes: u64, committee: &Committee) -
             && committee.find_validator(&entry.get_client()).is_some()
             && entry.verify(committee.get_ledger_id()).is_ok()
     };
+    let segment_bytes =
+        layout::read_segment_bytes(directory)?.unwrap_or(LedgerOptions::SEGMENT_BYTES);
     contains_entry(
         Segments::new(directory, segment_bytes),
         committee,

@@ -22,7 +22,7 @@ use super::index::{
 };
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
-use super::record_file::RecordFile;
+use super::manifest::{ManifestWriter, Statement};
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
@@ -43,7 +43,7 @@ pub struct Shared {
     pub state: RwLock<State>,
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
-    pub durable_length: RecordFile,
+    pub manifest: ManifestWriter,
     /// See [`crate::LedgerReader::get_staged_end`].
     pub staged_end: Mutex<Option<(u64, Height)>>,
     /// Held for the whole of a sync.
@@ -60,11 +60,18 @@ pub struct Shared {
 /// What the last sync has made durable.
 #[derive(Debug, Default)]
 pub struct SyncState {
-    /// The length of the block stream.
-    pub durable_bytes: u64,
+    pub head: Option<StoredHead>,
     pub certificate_count: u64,
-    /// The content of the file that `tail_copy.rs` describes.
-    pub tail_copy: Vec<u8>,
+    /// That of the manifest.
+    pub statement: Option<Statement>,
+    /// Whether no commit can follow `head`.
+    pub is_final: bool,
+}
+
+impl SyncState {
+    pub fn get_end_offset(&self) -> u64 {
+        self.head.as_ref().map_or(0, |stored| stored.end_offset)
+    }
 }
 
 #[derive(Debug)]
@@ -128,22 +135,24 @@ impl Shared {
 
     /// Makes the head at the time of the call durable.
     pub fn sync_head(&self) -> io::Result<()> {
-        self.run_sync(|synced| {
-            let pinned = self.certificates.pin_head()?;
-            self.segment_writer.sync_files()?;
-            self.certificates.sync_data()?;
-            let Some((length, certificate_count)) = pinned else { return Ok(()) };
-            (synced.durable_bytes, synced.certificate_count) = (length, certificate_count);
-            self.update_tail_copy(synced)?;
-            self.durable_length.write_values(0, &[self.get_durable_length(synced)])?;
-            self.durable_length.sync_data()
+        self.run_sync(|synced| self.sync_files(synced))
+    }
+
+    /// Like [`Shared::sync_head`], after the last commit.
+    pub fn sync_final_head(&self) -> io::Result<()> {
+        self.run_sync(|synced| match std::mem::replace(&mut synced.is_final, true) {
+            true => Ok(()),
+            false => self.sync_files(synced),
         })
     }
 
-    /// Returns the record of `durable_length`. It covers the retained bytes, so that every recovery
-    /// retains them.
-    pub fn get_durable_length(&self, synced: &SyncState) -> u64 {
-        synced.durable_bytes.max(self.segment_writer.get_retained_end())
+    pub fn sync_files(&self, synced: &mut SyncState) -> io::Result<()> {
+        let pinned = self.certificates.pin_head()?;
+        self.segment_writer.sync_files()?;
+        self.certificates.sync_data()?;
+        let Some(pinned) = pinned else { return Ok(()) };
+        (synced.head, synced.certificate_count) = pinned;
+        self.update_manifest(synced)
     }
 
     /// Runs one `sync` at a time. The kernel reports a failed write-back once, so the failure is

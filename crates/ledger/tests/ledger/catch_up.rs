@@ -142,10 +142,10 @@ fn certificates_that_the_source_of_a_copy_has_lost_are_fetched() {
 
     let edited_offset = peer.ledger.get_reader().get_byte_count() / 10 * 9;
     flip_stream_byte(source.path(), edited_offset);
-    assert!(copy.ledger.copy_blocks(source.path(), |_| {}).is_err());
+    assert!(copy.ledger.copy_blocks(&open_source(source.path()), |_| {}).is_err());
     copy.ledger.get_reader().check_ledger().unwrap();
     flip_stream_byte(source.path(), edited_offset);
-    copy.ledger.copy_blocks(source.path(), |_| {}).unwrap();
+    copy.ledger.copy_blocks(&open_source(source.path()), |_| {}).unwrap();
 
     let copy = copy.reopen_ledger();
     assert_contents(&copy.ledger, &peer.blocks);

@@ -101,7 +101,9 @@ fn a_power_loss_leaves_no_gap() {
         let copy = copy_with_edit(original.path(), |bytes, length| {
             bytes[start..synced_bytes + 5 * length].fill(0);
         });
-        assert_eq!(find_gaps(copy.path()), []);
+        let mut scanner = open_source(copy.path()).accept_torn_writes().scan_blocks().unwrap();
+        scanner.try_for_each(|block| block.map(drop)).unwrap();
+        assert_eq!(scanner.get_certificate_gaps(), []);
         open_ledger(copy.path(), build_idle_options()).get_syncer().sync().unwrap();
         assert_eq!(find_gaps(copy.path()), []);
     }
@@ -113,6 +115,10 @@ fn a_lost_last_certificate_leaves_no_gap_once_its_block_is_committed_again() {
     drop(open_ledger(directory.path(), build_idle_options()));
     let copy =
         copy_with_edit(directory.path(), |bytes, length| bytes.truncate(bytes.len() - length));
+    // The manifest has that certificate too, so its block must be lost as well.
+    let length = read_stream(copy.path()).len() as u64 - 1;
+    let path = get_segment_path(copy.path(), length / SEGMENT_BYTES);
+    fs::File::options().write(true).open(path).unwrap().set_len(length % SEGMENT_BYTES).unwrap();
     let mut ledger = open_ledger(copy.path(), build_idle_options());
     assert_eq!(commit_blocks(&mut ledger, 1)[0].get_header().height.0, 21);
     ledger.get_reader().create_checker(Peer::new(&TestLedger::new(21))).check_changes().unwrap();
@@ -126,7 +132,9 @@ fn copy_long_gap() -> (TestLedger, Vec<u64>) {
         bytes[..end].fill(0);
     });
     let (mut copy, mut offsets) = (TestLedger::new(0), vec![0]);
-    copy.ledger.copy_blocks(source.path(), |remaining| offsets.push(remaining.start)).unwrap();
+    copy.ledger
+        .copy_blocks(&open_source(source.path()), |remaining| offsets.push(remaining.start))
+        .unwrap();
     (copy, offsets)
 }
 
@@ -251,7 +259,12 @@ fn only_missing_bytes_of_an_unsynced_block_count_as_unwritten() {
         }
         let mut scanner = LedgerScanner::open(copy.path(), CONSORTIUM.committee.clone()).unwrap();
         assert!(scanner.any(|block| block.is_err()));
-        assert_eq!(scanner.is_failed_block_unwritten().unwrap(), is_removed && segment_index == 10);
+        let mut scanner = open_source(copy.path()).accept_torn_writes().scan_blocks().unwrap();
+        assert_eq!(scanner.all(|block| block.is_ok()), segment_index == 10);
+        assert_eq!(
+            scanner.get_torn_writes().is_suffix_explained,
+            is_removed && segment_index == 10
+        );
     }
 }
 

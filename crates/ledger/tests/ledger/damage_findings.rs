@@ -94,7 +94,7 @@ fn erased_certificate_is_no_finding_after_a_key_rotation() {
 fn start_reports_an_edited_certificate_record_but_no_torn_one() {
     const SIGNATURE_OFFSET: usize = 400;
     for ((name, record_index), offset, has_checksum) in itertools::iproduct!(
-        [("head", 0), ("head", 1), ("certificates", 0)],
+        [("manifest", 0), ("manifest", 1), ("certificates", 0)],
         [0, 3, SIGNATURE_OFFSET],
         [false, true]
     ) {
@@ -109,17 +109,20 @@ fn start_reports_an_edited_certificate_record_but_no_torn_one() {
             store.ledger.get_syncer().sync().unwrap();
         }
         let (directory, _) = store.close_ledger();
-        // The tail copy would reveal the edit of a synced record.
-        fs::remove_file(directory.path().join("tail-copy")).unwrap();
-        let path = directory.path().join(name);
-        let offset = record_index * CERTIFICATE_RECORD_BYTES + offset;
-        let mut bytes = fs::read(&path).unwrap();
-        let edited_byte = bytes[offset] ^ 1;
-        if has_checksum {
-            overwrite_bytes(&mut bytes, offset, &[edited_byte]);
+        if name == "manifest" {
+            edit_head_slot(directory.path(), record_index, has_checksum, |it| it[offset] ^= 1);
+        } else {
+            // The manifest would reveal the edit of a synced record.
+            reset_manifest(directory.path());
+            let path = directory.path().join(name);
+            let mut bytes = fs::read(&path).unwrap();
+            let edited_byte = bytes[offset] ^ 1;
+            if has_checksum {
+                overwrite_bytes(&mut bytes, offset, &[edited_byte]);
+            }
+            bytes[offset] = edited_byte;
+            fs::write(path, bytes).unwrap();
         }
-        bytes[offset] = edited_byte;
-        fs::write(path, bytes).unwrap();
         open_ledger(directory.path(), options.clone());
         assert_eq!(options.damage_log.take_record().is_some(), has_checksum, "{name} at {offset}");
     }
@@ -155,12 +158,12 @@ fn vote_log_is_damaged_if_it_is_edited_but_not_if_it_is_absent_or_has_another_ke
     assert!(was_damaged(&key));
 }
 
-/// Version 0.2.0 opens the ledger first, and would take this version's vote log for damaged.
+/// Version 0.3.0 opens the ledger first, and would take this version's vote log for damaged.
 #[test]
 fn ledger_has_a_format_version_that_earlier_releases_refuse() {
     let (directory, _) = TestLedger::new(0).close_ledger();
     let content = fs::read(directory.path().join("format")).unwrap();
-    assert!(content.strip_prefix(b"KVCHAIN").unwrap()[0] > 2);
+    assert!(content.strip_prefix(b"KVCHAIN").unwrap()[0] > 3);
 }
 
 #[test]
@@ -170,7 +173,7 @@ fn certificates_that_are_truncated_before_a_rebuild_are_reported_and_fetched() {
         itertools::iproduct!([0, 3], [build_options().key, StorageKey::PUBLIC])
     {
         let (directory, _) = TestLedger::new(120).close_ledger();
-        // Without a checkpoint, only `head` has the last certificate.
+        // Without a checkpoint, only a head slot has the last certificate.
         let options = LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..build_options() };
         commit_blocks(&mut open_ledger(directory.path(), options), 1);
         let file = fs::File::options().write(true).open(directory.path().join("certificates"));
@@ -196,8 +199,8 @@ fn a_certificate_that_is_overwritten_with_the_head_is_reported_and_fetched() {
         let options = LedgerOptions { checkpoint_interval_bytes, ..build_options() };
         let (directory, blocks) = TestLedger::with_options(60, options.clone()).close_ledger();
         drop(open_ledger(directory.path(), options.clone()));
-        // The tail copy would restore a part of the record before the last.
-        fs::remove_file(directory.path().join("tail-copy")).unwrap();
+        // The manifest would restore a part of the record before the last.
+        reset_manifest(directory.path());
         let path = directory.path().join("certificates");
         let mut bytes = fs::read(&path).unwrap();
         let head_offset = bytes.len() - CERTIFICATE_RECORD_BYTES;

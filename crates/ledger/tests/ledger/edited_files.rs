@@ -132,8 +132,6 @@ fn edit_every_file(is_closed: bool) {
             // A start continues from an older checkpoint. Without one, the index is in memory.
             let checkpoint = fs::read(directory.path().join("index/checkpoint")).ok();
             let is_true_state = match checkpoint {
-                // Every start empties the head file.
-                _ if name == Path::new("head") => is_closed && edited.is_empty(),
                 None => name.starts_with("index") && edited.is_empty(),
                 checkpoint => is_closed && checkpoint == fs::read(older.path().join(&name)).ok(),
             };

@@ -26,7 +26,7 @@ fn replace_every_file(create_entry: impl Fn(&Path)) {
     let source = TestLedger::new(BLOCK_COUNT + 2);
     let (original, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
     let mut names = list_stored_files(original.path());
-    names.extend(["tail-copy.tmp", "validator-sets.json", "retained-certificates"].map(Into::into));
+    names.extend(["manifest.tmp", "validator-sets.json", "retained-certificates"].map(Into::into));
     for (name, is_closed) in itertools::iproduct!(names, [false, true]) {
         println!("{name:?}: is_closed {is_closed}");
         let directory = copy_directory(original.path());
@@ -127,13 +127,13 @@ fn run_without_capabilities(function: impl FnOnce() + Send) {
 
 #[test]
 fn copy_fails_without_read_permission_for_unsynced_blocks() {
-    let (source, mut copy) = (TestLedger::new(2), TestLedger::new(0));
-    let directory = source.directory.path();
+    let ((directory, _), mut copy) = (TestLedger::new(2).close_ledger(), TestLedger::new(0));
+    let (source, directory) = (open_source(directory.path()), directory.path());
     fs::set_permissions(get_segment_path(directory, 0), Permissions::from_mode(0o000)).unwrap();
     run_without_capabilities(|| {
         let errors = [
-            copy.ledger.copy_blocks(directory, |_| {}).unwrap_err(),
-            copy.ledger.copy_snapshot_blocks(directory, |_| {}).unwrap_err(),
+            copy.ledger.copy_blocks(&source, |_| {}).unwrap_err(),
+            copy.ledger.copy_blocks(&source.accept_torn_writes(), |_| {}).unwrap_err(),
         ];
         for error in errors {
             assert!(error.to_string().contains("Permission denied"), "{error}");
@@ -181,14 +181,7 @@ fn segment_without_write_or_read_permission_is_repaired() {
 fn replaceable_file_without_read_permission_is_replaced() {
     let source = TestLedger::new(BLOCK_COUNT);
     run_without_capabilities(|| {
-        for name in [
-            "head",
-            "durable-length",
-            "tail-copy",
-            "index/checkpoint",
-            "index/blocks",
-            "certificates",
-        ] {
+        for name in ["manifest", "index/checkpoint", "index/blocks", "certificates"] {
             let (directory, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
             let (path, options) = (directory.path().join(name), build_options());
             fs::set_permissions(&path, Permissions::from_mode(0o000)).unwrap();
@@ -216,7 +209,7 @@ fn extend_sparsely(path: &Path, has_last_byte: bool) {
 #[test]
 fn holes_in_certificate_files_are_not_read() {
     let (source, names) =
-        (TestLedger::new(BLOCK_COUNT), ["head", "certificates", "retained-certificates"]);
+        (TestLedger::new(BLOCK_COUNT), ["manifest", "certificates", "retained-certificates"]);
     for (name, has_last_byte) in itertools::iproduct!(names, [false, true]) {
         let (directory, blocks) = TestLedger::new(BLOCK_COUNT).close_ledger();
         let path = directory.path().join(name);

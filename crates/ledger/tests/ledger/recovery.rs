@@ -107,9 +107,12 @@ fn torn_certificates_fall_back_to_an_earlier_one_and_keep_the_discarded_blocks()
     let synced_bytes = test.ledger.get_reader().get_byte_count() as usize;
     test.commit_blocks(1);
     let (directory, blocks) = test.close_ledger();
-    for length in (0..fs::metadata(directory.path().join("head")).unwrap().len()).step_by(13) {
+    let mut head_bytes = 0;
+    edit_head_slot(directory.path(), 1, false, |content| head_bytes = content.len());
+    assert!(head_bytes > 0);
+    for length in (0..head_bytes).step_by(13) {
         let copy = copy_directory(directory.path());
-        truncate_file(&copy.path().join("head"), length);
+        edit_head_slot(copy.path(), 1, false, |content| content[length..].fill(0xff));
         assert_contents(&open_ledger(copy.path(), options.clone()), &blocks[..2]);
         let discarded = copy.path().join("discarded");
         let discarded = fs::read(discarded.join(&list_files(&discarded)[0])).unwrap();
@@ -155,7 +158,7 @@ fn torn_last_sectors_lose_no_synced_block() {
             ledger.get_syncer().sync().unwrap();
         }
         drop(ledger);
-        let names = ["certificates", "head", "index/blocks", "index/entries", "index/tree-00"];
+        let names = ["certificates", "index/blocks", "index/entries", "index/tree-00"];
         let paths = names.map(|name| directory.path().join(name));
         for path in paths.into_iter().chain([get_segment_path(directory.path(), 0)]) {
             let mut bytes = fs::read(&path).unwrap();
@@ -173,14 +176,14 @@ fn torn_last_sectors_lose_no_synced_block() {
 }
 
 #[test]
-fn a_copy_takes_torn_sectors_of_its_source_from_the_tail_copy() {
+fn a_copy_takes_torn_sectors_of_its_source_from_the_manifest() {
     const SECTOR_BYTES: usize = 4096;
     let options = LedgerOptions {
         segment_bytes: 1 << 20,
         checkpoint_interval_bytes: 1 << 20,
         ..build_options()
     };
-    let names = ["certificates", "segments/00000000.segment", "tail-copy"];
+    let names = ["certificates", "segments/00000000.segment", "manifest"];
     for (torn_names, fill_byte, unsynced_count) in itertools::iproduct!(
         [&names[..1], &names[1..2], &names[..2], &names[2..]],
         [0, 0x55],
@@ -202,10 +205,9 @@ fn a_copy_takes_torn_sectors_of_its_source_from_the_tail_copy() {
             fs::write(path, bytes).unwrap();
         }
         let mut copy = TestLedger::new(0);
-        match unsynced_count {
-            0 => copy.ledger.copy_blocks(directory.path(), |_| {}).unwrap(),
-            _ => _ = copy.ledger.copy_snapshot_blocks(directory.path(), |_| {}).unwrap(),
-        }
+        copy.ledger
+            .copy_blocks(&open_source(directory.path()).accept_torn_writes(), |_| {})
+            .unwrap();
         let block_count = copy.ledger.get_chain_state().header.height.0 as usize;
         assert!(block_count >= 40, "{torn_names:?}: {block_count}");
         assert_contents(&copy.ledger, &blocks[..block_count]);
@@ -331,7 +333,7 @@ fn open_reads_no_segment_that_the_checkpoint_covers() {
 fn deleted_or_truncated_derived_file_is_rebuilt_at_open() {
     let (directory, blocks) = TestLedger::new(80).reopen_ledger().close_ledger();
     let paths = list_files(directory.path()).into_iter().filter(|path| path.starts_with("index"));
-    for path in paths.chain(["format".into(), "head".into()]) {
+    for path in paths.chain(["format".into(), "manifest".into()]) {
         for is_deleted in [true, false] {
             let copy = copy_directory(directory.path());
             let path = copy.path().join(&path);

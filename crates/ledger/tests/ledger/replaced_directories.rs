@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use kiravale_ledger::{Disk, VoteLog, read_durable_length};
+use kiravale_ledger::{Disk, VoteLog};
 
 use crate::repair::Peer;
 use crate::support::*;
@@ -68,11 +68,11 @@ fn history_that_is_copied_into_an_open_ledger_is_recovered() {
 #[test]
 fn start_without_the_segments_keeps_the_durable_length() {
     let (directory, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
-    let expected_length = read_durable_length(directory.path()).unwrap();
+    let expected_length = open_source(directory.path()).get_durable_bytes().unwrap();
     fs::remove_dir_all(directory.path().join("segments")).unwrap();
     for _ in 0..2 {
         drop(open_ledger(directory.path(), build_options()));
-        assert_eq!(read_durable_length(directory.path()).unwrap(), expected_length);
+        assert_eq!(open_source(directory.path()).get_durable_bytes().unwrap(), expected_length);
     }
 }
 

@@ -12,7 +12,6 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{Addresses, GovernanceAction, GovernanceEntry};
 use kiravale_types::{Digest, Header};
 
-use crate::file_editor::overwrite_bytes;
 use crate::recovery::{commit_seal, commit_set_change};
 use crate::repair::{Peer, catch_up, repair_ledger, scan_directory};
 use crate::support::*;
@@ -62,16 +61,8 @@ fn outage_of_the_device_is_no_damage_of_an_open_ledger() {
 #[test]
 fn starts_while_any_file_is_unreadable_or_absent_lose_no_block() {
     let (original, blocks) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
-    let names = [
-        "certificates",
-        "head",
-        "durable-length",
-        "format",
-        "tail-copy",
-        "index",
-        "segments",
-        "segments/00000003.segment",
-    ];
+    let names =
+        ["certificates", "manifest", "format", "index", "segments", "segments/00000003.segment"];
     for (name, is_absent, is_rebuilt) in itertools::iproduct!(names, [false, true], [false, true]) {
         println!("{name}: is_absent {is_absent}, is_rebuilt {is_rebuilt}");
         let directory = copy_directory(original.path());
@@ -236,14 +227,10 @@ fn head_of_an_unknown_set_refuses_the_start_only_after_a_signed_seal() {
             assert!(open().map(drop).unwrap_err().get_ref().unwrap().is::<MissingSetChange>());
         } else {
             let forged = Header { validator_set_hash: Digest::ZERO, ..state.header };
-            let path = directory.path().join("head");
-            let mut bytes = fs::read(&path).unwrap();
-            overwrite_bytes(
-                &mut bytes,
-                size_of::<u64>(),
-                &encode(&consortium.certify_header(forged)),
-            );
-            fs::write(path, bytes).unwrap();
+            let head = encode(&consortium.certify_header(forged));
+            edit_head_slot(directory.path(), 0, true, |it| {
+                it[size_of::<u64>()..].copy_from_slice(&head)
+            });
             assert!(open().unwrap().get_lost_positions().is_some());
         }
     }
@@ -287,12 +274,13 @@ fn copy_ends_before_lost_blocks_only_if_they_were_never_synced() {
         let segment = fs::File::options().write(true).open(get_segment_path(snapshot.path(), 0));
         segment.unwrap().set_len(length).unwrap();
         let mut copy = TestLedger::with_options(0, options.clone());
-        let result = copy.ledger.copy_snapshot_blocks(snapshot.path(), |_| {});
+        let source = open_source(snapshot.path());
+        let result = copy.ledger.copy_blocks(&source.clone().accept_torn_writes(), |_| {});
         assert_eq!(result.is_ok(), length >= synced_bytes, "{result:?}");
         assert_contents(&copy.ledger, &test.blocks[..if result.is_ok() { 5 } else { 0 }]);
         let lost_count: usize = test.blocks[5..].iter().map(|block| block.entries.len()).sum();
-        assert!(result.ok().is_none_or(|omitted_count| omitted_count == lost_count as u64));
-        copy.ledger.copy_blocks(snapshot.path(), |_| {}).unwrap_err();
+        assert!(result.ok().is_none_or(|it| it.omitted_entry_count == lost_count as u64));
+        copy.ledger.copy_blocks(&source, |_| {}).unwrap_err();
     }
 }
 
@@ -330,7 +318,7 @@ fn foreign_bytes_are_removed_without_a_durable_length() {
     let stream = read_stream(original.path());
     for index in [stream.len() as u64 / SEGMENT_BYTES, 999_999] {
         let directory = copy_directory(original.path());
-        fs::remove_file(directory.path().join("durable-length")).unwrap();
+        fs::remove_file(directory.path().join("manifest")).unwrap();
         let path = get_segment_path(directory.path(), index);
         fs::write(&path, [fs::read(&path).unwrap_or_default(), vec![7; 9]].concat()).unwrap();
         for _ in 0..2 {
@@ -348,7 +336,7 @@ fn blocks_are_retained_without_a_durable_length() {
     for has_certificates in [false, true] {
         let (directory, _) = TestLedger::new(BLOCK_COUNT).reopen_ledger().close_ledger();
         let directory = directory.path();
-        fs::remove_file(directory.join("durable-length")).unwrap();
+        fs::remove_file(directory.join("manifest")).unwrap();
         fs::remove_dir_all(directory.join("index")).unwrap();
         match has_certificates {
             true => flip_stream_byte(directory, SEGMENT_BYTES + 7),
@@ -361,7 +349,6 @@ fn blocks_are_retained_without_a_durable_length() {
 }
 
 #[test]
-#[should_panic(expected = "cannot read")]
 fn ledger_opens_after_a_failed_write_leaves_only_unsynced_certificates_unreadable() {
     let options = LedgerOptions {
         segment_bytes: 1 << 24,

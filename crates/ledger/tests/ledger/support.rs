@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 
 use kiravale_ledger::{
-    Corruption, Ledger, LedgerBlock, LedgerOptions, RangeHeader, StorageKey, VerifiedRange,
+    Corruption, Ledger, LedgerBlock, LedgerOptions, LedgerSource, RangeHeader, StorageKey,
+    VerifiedRange,
 };
 use kiravale_types::fixtures::{TestConsortium, verify_range_proof};
 use kiravale_types::{
@@ -17,6 +18,8 @@ use tempfile::TempDir;
 pub use crate::file_editor::list_files;
 
 pub const SEGMENT_BYTES: u64 = 4096;
+/// The manifest begins with two head slots of this length.
+pub const SLOT_BYTES: usize = 20_480;
 pub const CLIENT_COUNT: usize = 3;
 
 pub static CONSORTIUM: LazyLock<TestConsortium> =
@@ -49,6 +52,34 @@ pub fn create_directory() -> TempDir {
 
 pub fn open_ledger(directory: &Path, options: LedgerOptions) -> Ledger {
     Ledger::open(directory, CONSORTIUM.committee.clone(), options).unwrap()
+}
+
+pub fn open_source(directory: &Path) -> LedgerSource {
+    LedgerSource::open(directory, CONSORTIUM.committee.clone()).unwrap()
+}
+
+/// Edits the content of a head slot of the manifest and, with `has_checksum`, recomputes its checksum.
+pub fn edit_head_slot(
+    directory: &Path,
+    index: usize,
+    has_checksum: bool,
+    edit: impl FnOnce(&mut [u8]),
+) {
+    let mut bytes = fs::read(directory.join("manifest")).unwrap();
+    let slot = &mut bytes[index * SLOT_BYTES..];
+    let end = 4 + u32::from_le_bytes(*slot.first_chunk().unwrap()) as usize;
+    edit(&mut slot[4..end]);
+    if has_checksum {
+        let checksum = crc32fast::hash(&slot[..end]) ^ index as u32;
+        slot[end..][..4].copy_from_slice(&checksum.to_le_bytes());
+    }
+    fs::write(directory.join("manifest"), bytes).unwrap();
+}
+
+/// Replaces the manifest by the authentic one of an empty ledger, which has no copy of any sector.
+pub fn reset_manifest(directory: &Path) {
+    let (empty, _) = TestLedger::new(0).close_ledger();
+    fs::copy(empty.path().join("manifest"), directory.join("manifest")).unwrap();
 }
 
 pub fn sign_record(client_index: usize, number: u128) -> Request {

@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    CertificateGap, DirectoryKind, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner,
-    SEGMENT_DIRECTORY, ScanError, StorageKey, load_committee, read_durable_length, store_committee,
+    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY,
+    StorageKey, TornWrites, load_committee,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Header, PublicKey, Role, SecretKey};
 
+use super::stored_ledger::{BACKUP_VERSION_FILE, FINISHED_FILE, INCOMPLETE_FILE, StoredLedger};
 use crate::storage::data_directory::{
     OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
 };
@@ -30,23 +31,26 @@ use crate::storage::volumes::{
 };
 use crate::{DataDirectory, DirectoryLock, NodeConfig};
 
-/// It differs from a data directory's, so that no validator runs on a backup.
-const VERSION_FILE: &str = "backup-version";
-/// Exists from before a backup's ledger is created until a run has copied and verified all of it.
-const INCOMPLETE_FILE: &str = "backup-incomplete";
-/// Exists from the end of a successful run until the next run begins. Meanwhile no write can tear a sector.
-const FINISHED_FILE: &str = "backup-finished";
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
+
+/// The result of a backup.
+#[derive(Debug)]
+pub struct BackupReport {
+    /// The last block of the backup.
+    pub header: Header,
+    /// Why the source may lack certified entries.
+    pub warnings: Vec<String>,
+}
 
 /// The result of a restore.
 #[derive(Debug)]
 pub struct RestoreReport {
     /// The last restored block.
     pub header: Header,
-    /// The number of later, certified entries that a snapshot lacks because they were not synced.
-    pub omitted_entry_count: u64,
+    /// Why the backup may lack certified entries.
+    pub warnings: Vec<String>,
     /// Where the earlier ledger and vote log now are. They do not leave their volumes.
     pub replaced_paths: Vec<PathBuf>,
     /// The configuration of a new data directory, or `None` for an existing one.
@@ -68,18 +72,22 @@ pub enum ConfigSource {
     ReplicaDefaults,
 }
 
-/// Creates or extends the backup at `backup_path`, verifies all of it, and returns its last header.
+/// Creates or extends the backup at `backup_path`, and verifies all of it.
 /// The validator of `data_path` may run. The copy and the verification each have a progress
-/// handler, which gets the offsets of the block stream that remain.
+/// handler, which gets the offsets of the block stream that remain. See [`StoredLedger::open`] for
+/// `accepts_prefix`.
 pub fn create_backup<Handler: FnMut(Range<u64>)>(
     data_path: &Path,
     backup_path: &Path,
+    accepts_prefix: bool,
     create_progress_handler: impl Fn() -> Handler,
-) -> Result<Header> {
+) -> Result<BackupReport> {
     let genesis = read_genesis(data_path)?;
     let source_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY);
-    check_ledger_complete(&source_ledger)?;
-    let version_path = backup_path.join(VERSION_FILE);
+    let first_set = Arc::new(Committee::new(&genesis));
+    let source = StoredLedger::open(&source_ledger, first_set.clone(), accepts_prefix)?;
+    source.check_stated_end()?;
+    let version_path = backup_path.join(BACKUP_VERSION_FILE);
     // A full volume or a crash during the first run leaves the file empty.
     if version_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
         let _lock = DirectoryLock::acquire_without_writing(backup_path)?;
@@ -95,20 +103,19 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     }
     parse_text_file(&version_path, check_layout_version)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
-    let (disk, marker_path) = (Disk::default(), backup_path.join(INCOMPLETE_FILE));
-    let remove_marker = |path: &Path| {
-        (disk.remove_file(path).and_then(|()| disk.sync_directory(backup_path)))
-            .with_context(|| format!("cannot remove {path:?}"))
-    };
-    let finished_path = backup_path.join(FINISHED_FILE);
-    remove_marker(&finished_path)?;
-    // A failed extension leaves all that the last complete run has copied, so it needs no marker.
-    if !has_ledger_files(&backup_path.join(DataDirectory::LEDGER_DIRECTORY))? {
-        (disk.replace_file(&marker_path, &[]))
-            .with_context(|| format!("cannot write {marker_path:?}"))?;
-    }
+    let ledger_path = backup_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let is_usable = StoredLedger::open(&ledger_path, first_set, false)
+        .is_ok_and(|backup| backup.check_end(&TornWrites::default()).is_ok());
     // Opening the ledger refuses the backup of another one, before any file is replaced.
-    let ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
+    let mut ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
+    // A failed extension leaves the backup usable, also if it has converted an earlier format.
+    if is_usable {
+        ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
+        ledger.get_syncer().sync().with_context(|| format!("cannot sync {ledger_path:?}"))?;
+    }
+    for path in [INCOMPLETE_FILE, FINISHED_FILE].map(|name| backup_path.join(name)) {
+        Disk::default().remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+    }
     for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {
         let copy_file = || {
             Disk::default().replace_file(&backup_path.join(name), &fs::read(data_path.join(name))?)
@@ -126,12 +133,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         store_key_succession(backup_path, &succession)
             .with_context(|| format!("cannot copy the key succession to {backup_path:?}"))?;
     }
-    drop(ledger);
-    let handle_progress = create_progress_handler();
-    let (header, ()) =
-        copy_ledger(&source_ledger, backup_path, &genesis, StorageKey::PUBLIC, |ledger| {
-            ledger.copy_blocks(&source_ledger, handle_progress)
-        })?;
+    let report = copy_ledger(&source, &source_ledger, &mut ledger, create_progress_handler())?;
+    let header = report.header;
     // A restore that began meanwhile may have moved the blocks before they were listed.
     check_restore_complete(data_path)?;
     let verify_backup = || {
@@ -140,13 +143,13 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         )
     };
     let gaps = verify_backup()?;
-    remove_marker(&marker_path)?;
+    ledger.get_syncer().confirm_height(header.height);
     if !gaps.is_empty() {
         tracing::warn!(
             gap_count = gaps.len(),
             "the backup has lost certificates; copying them again"
         );
-        open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?
+        ledger
             .copy_certificates(&source_ledger, &gaps)
             .with_context(|| format!("cannot copy the certificates of {source_ledger:?}"))?;
         if let Some(CertificateGap { positions: Range { start, end }, .. }) =
@@ -160,52 +163,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
             );
         }
     }
-    (disk.replace_file(&finished_path, &[]))
-        .with_context(|| format!("cannot write {finished_path:?}"))?;
-    Ok(header)
-}
-
-/// Fails if `ledger_path` holds no ledger, the output of an unfinished backup or restore, or a finished
-/// backup that no longer states its length.
-pub fn check_ledger_complete(ledger_path: &Path) -> Result<()> {
-    // The two differ if `ledger_path` is a symbolic link, or ends in `.`.
-    for parent in ledger_path.parent().into_iter().chain([ledger_path.join("..").as_path()]) {
-        check_restore_complete(parent)?;
-        let marker_path = parent.join(INCOMPLETE_FILE);
-        ensure!(
-            !marker_path.try_exists()?,
-            "the backup in {parent:?} is incomplete; repeat `kiravale backup` or, if its source is \
-             lost, remove {marker_path:?} to use the entries that were copied"
-        );
-        let finished_path = parent.join(FINISHED_FILE);
-        ensure!(
-            !finished_path.try_exists()? || read_durable_length(ledger_path)?.is_some(),
-            "the backup in {parent:?} has no valid durable-length, so it may lack its last entries; repeat \
-             `kiravale backup` or, if its source is lost, remove {finished_path:?} to skip this check"
-        );
-    }
-    ensure!(
-        has_ledger_files(ledger_path)?,
-        "{ledger_path:?} holds no ledger; if a restore or backup into it has failed, repeat that"
-    );
-    Ok(())
-}
-
-/// Returns whether `ledger_path` is the ledger of a finished backup, in which no write can be torn.
-pub fn is_finished_backup(ledger_path: &Path) -> std::io::Result<bool> {
-    ledger_path.with_file_name(FINISHED_FILE).try_exists()
-}
-
-/// Even an empty ledger has metadata files. A failed first restore leaves none of those names.
-fn has_ledger_files(ledger_path: &Path) -> Result<bool> {
-    match fs::read_dir(ledger_path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(error).with_context(|| format!("cannot read {ledger_path:?}")),
-        Ok(entries) => Ok(entries.flatten().any(|entry| {
-            DirectoryKind::Ledger.has_file_name(&entry.file_name().to_string_lossy())
-                && entry.path().is_file()
-        })),
-    }
+    ledger.close().with_context(|| format!("cannot close {ledger_path:?}"))?;
+    Ok(report)
 }
 
 /// Reads the whole ledger in `parent` as a restore does, and checks that it ends at `header`.
@@ -242,6 +201,7 @@ pub fn restore_backup(
     data_path: &Path,
     key: Option<&SecretKey>,
     genesis_path: Option<&Path>,
+    accepts_prefix: bool,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<RestoreReport> {
     let source_ledger = find_source_ledger(backup_path)?;
@@ -252,9 +212,10 @@ pub fn restore_backup(
     })?;
     let genesis = parse_text_file(genesis_path, Genesis::from_json)?;
     // Opening the source refuses another ledger, before anything is changed.
-    let committee = load_committee(&source_ledger, Arc::new(Committee::new(&genesis)));
-    LedgerScanner::open(&source_ledger, committee.clone())
-        .with_context(|| format!("cannot read {source_ledger:?}"))?;
+    let source =
+        StoredLedger::open(&source_ledger, Arc::new(Committee::new(&genesis)), accepts_prefix)?;
+    source.check_stated_end()?;
+    let committee = source.source.get_committee().clone();
     // The sets beside the genesis file may show that `key` has replaced the key of the backup.
     let committee = load_committee(genesis_path.parent().unwrap_or(Path::new("")), committee);
     let own_ledger = data_path.join(DataDirectory::LEDGER_DIRECTORY).canonicalize();
@@ -287,21 +248,15 @@ pub fn restore_backup(
         key.is_none_or(|key| key.get_public_key() == own_key.get_public_key()),
         "{data_path:?} has another key than --key"
     );
-    let is_finished = is_finished_backup(&source_ledger)?;
-    let ((header, (omitted_entry_count, role)), replaced_paths) =
+    let ((BackupReport { header, warnings }, role), replaced_paths) =
         replace_state(data_path, |staging_path| {
-            let ledger_path = staging_path.join(DataDirectory::LEDGER_DIRECTORY);
-            store_committee(&Disk::default(), &ledger_path, committee.clone())?;
-            copy_ledger(&source_ledger, staging_path, &genesis, storage_key, |ledger| {
-                let omitted_count = match is_finished {
-                    true => (ledger.copy_intact_blocks(&source_ledger, handle_progress))
-                        .map(|()| 0)
-                        .map_err(add_tail_copy_advice)?,
-                    false => ledger.copy_snapshot_blocks(&source_ledger, handle_progress)?,
-                };
-                let registry = &ledger.get_chain_state().registry;
-                Ok((omitted_count, registry.get_role(&own_key.get_public_key())))
-            })
+            let mut ledger = open_ledger(staging_path, &genesis, storage_key)?;
+            ledger.adopt_committee(committee.clone())?;
+            let report = copy_ledger(&source, &source_ledger, &mut ledger, handle_progress)?;
+            let role = ledger.get_chain_state().registry.get_role(&own_key.get_public_key());
+            ledger.get_syncer().confirm_height(report.header.height);
+            ledger.close()?;
+            Ok((report, role))
         })?;
     // That of another member, or from before the last rotation, does not authenticate this key.
     let (succession, public_key) = (load_key_succession(backup_path), own_key.get_public_key());
@@ -325,22 +280,7 @@ pub fn restore_backup(
     let is_validator = committee.find_validator(&own_key.get_public_key()).is_some();
     let is_role_unknown =
         key.is_some() && role.is_none() && !is_validator && !directory.config.is_replica;
-    Ok(RestoreReport {
-        header,
-        omitted_entry_count,
-        replaced_paths,
-        config_source,
-        is_role_unknown,
-    })
-}
-
-fn add_tail_copy_advice(mut error: ScanError) -> ScanError {
-    if let ScanError::Corrupt(corruption) = &mut error {
-        corruption.reason += &format!(
-            ". If only the last sector of a file is damaged, remove {FINISHED_FILE} to take it from tail-copy"
-        );
-    }
-    error
+    Ok(RestoreReport { header, warnings, replaced_paths, config_source, is_role_unknown })
 }
 
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.
@@ -388,12 +328,13 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
     let ledger_path =
         ledger_path.with_context(|| format!("{path:?} is not a backup: it holds no ledger"))?;
-    check_ledger_complete(&ledger_path)?;
     ensure!(
         !is_directory_locked(path)?,
         "{path:?} is not a backup at rest: another process uses it"
     );
-    for version_path in [VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name)) {
+    for version_path in
+        [BACKUP_VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name))
+    {
         if version_path.try_exists()? {
             parse_text_file(&version_path, check_layout_version)?;
         }
@@ -408,24 +349,18 @@ fn read_genesis(path: &Path) -> Result<Genesis> {
     Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
 }
 
-/// Returns the last header of the copy, and the result of `copy_blocks`.
-fn copy_ledger<Output>(
-    source_ledger: &Path,
-    destination: &Path,
-    genesis: &Genesis,
-    destination_key: StorageKey,
-    copy_blocks: impl FnOnce(&mut Ledger) -> Result<Output, ScanError>,
-) -> Result<(Header, Output)> {
-    let destination_ledger = destination.join(DataDirectory::LEDGER_DIRECTORY);
-    let committee = load_committee(source_ledger, Arc::new(Committee::new(genesis)));
-    store_committee(&Disk::default(), &destination_ledger, committee)?;
-    let mut ledger = open_ledger(destination, genesis, destination_key)?;
-    let result = copy_blocks(&mut ledger);
+fn copy_ledger(
+    source: &StoredLedger,
+    source_path: &Path,
+    ledger: &mut Ledger,
+    handle_progress: impl FnMut(Range<u64>),
+) -> Result<BackupReport> {
+    let result = ledger.copy_blocks(&source.source, handle_progress);
     let header = ledger.get_chain_state().header;
-    let output = result.with_context(|| {
-        format!("cannot copy {source_ledger:?} beyond its first {} entries", header.entry_count)
+    let torn_writes = result.with_context(|| {
+        format!("cannot copy {source_path:?} beyond its first {} entries", header.entry_count)
     })?;
-    Ok((header, output))
+    Ok(BackupReport { header, warnings: source.check_end(&torn_writes)? })
 }
 
 fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledger> {
@@ -433,13 +368,7 @@ fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledg
     Ledger::open(
         &path,
         Arc::new(Committee::new(genesis)),
-        // Only an interrupted copy leaves unsynced bytes here.
-        LedgerOptions {
-            key,
-            keeps_unsynced_bytes: false,
-            keeps_lost_length: true,
-            ..Default::default()
-        },
+        LedgerOptions { key, is_copy: true, ..Default::default() },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
 }

@@ -51,17 +51,17 @@ fn start_completes_an_interrupted_restore() {
     for (index, name) in ["vote-log", "ledger/format"].into_iter().enumerate() {
         cluster.stop_node(index);
         let (path, backup) = (cluster.get_path(index), tempfile::tempdir().unwrap());
-        create_backup(&path, backup.path(), || |_| {}).unwrap();
+        create_backup(&path, backup.path(), false, || |_| {}).unwrap();
         let (blocked_path, moved_path) = (path.join(name), path.join("moved"));
         fs::rename(&blocked_path, &moved_path).unwrap();
         match name {
             "vote-log" => fs::write(&blocked_path, "").unwrap(),
             _ => fs::create_dir_all(blocked_path.join("lost+found")).unwrap(),
         }
-        let error = restore_backup(backup.path(), &path, None, None, |_| {}).unwrap_err();
+        let error = restore_backup(backup.path(), &path, None, None, false, |_| {}).unwrap_err();
         assert!(error.to_string().contains("the restore is incomplete"), "{error:#}");
         fs::rename(&blocked_path, path.join("unused")).unwrap();
-        let error = create_backup(&path, &backup.path().join("new"), || |_| {}).unwrap_err();
+        let error = create_backup(&path, &backup.path().join("new"), false, || |_| {}).unwrap_err();
         assert!(error.to_string().contains("is incomplete"), "{error:#}");
 
         cluster.start_node(index);
@@ -75,7 +75,7 @@ fn backup_fails_if_a_restore_begins_during_its_copy() {
     let mut cluster = Cluster::start(NodeConfig::default());
     cluster.submit_records(4, 512);
     let (path, backup) = (cluster.get_path(0), tempfile::tempdir().unwrap());
-    let result = create_backup(&path, backup.path(), || {
+    let result = create_backup(&path, backup.path(), false, || {
         fs::write(path.join("restore-moving"), "replaced-1").unwrap();
         |_| {}
     });
@@ -90,6 +90,7 @@ fn restore_refuses_a_source_whose_linked_lock_is_held() {
     fs::remove_file(source.join("lock")).unwrap();
     std::os::unix::fs::symlink(lock.path(), source.join("lock")).unwrap();
     lock.as_file().lock().unwrap();
-    let error = restore_backup(&source, &cluster.get_path(1), None, None, |_| {}).unwrap_err();
+    let error =
+        restore_backup(&source, &cluster.get_path(1), None, None, false, |_| {}).unwrap_err();
     assert!(error.to_string().contains("another process uses it"), "{error:#}");
 }

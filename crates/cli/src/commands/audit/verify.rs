@@ -5,11 +5,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use kiravale_node::StoredLedger;
 use kiravale_types::archive::VerifiedArchive;
 use kiravale_types::{Committee, Header};
 
 use crate::commands::GenesisArgument;
-use crate::commands::stored_history::{open_archive, scan_archive, scan_directory};
+use crate::commands::stored_history::{
+    PrefixArgument, open_archive, open_directory, scan_archive, scan_directory,
+};
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -18,6 +21,8 @@ pub struct Arguments {
     path: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
+    #[command(flatten)]
+    prefix: PrefixArgument,
 }
 
 pub fn verify_history(arguments: &Arguments) -> Result<()> {
@@ -26,7 +31,8 @@ pub fn verify_history(arguments: &Arguments) -> Result<()> {
         return verify_archive_file(&arguments.path, &committee);
     }
     let started_at = Instant::now();
-    let scanner = scan_directory(&arguments.path, committee.clone(), false, drop)?;
+    let ledger = open_directory(&arguments.path, committee.clone(), &arguments.prefix)?;
+    let scanner = scan_directory(&arguments.path, &ledger, StoredLedger::audit_end, drop)?;
     let header = scanner.get_head().map_or(Header::new_genesis(&committee), |head| head.header);
     if let gaps @ [first, ..] = scanner.get_certificate_gaps() {
         bail!(

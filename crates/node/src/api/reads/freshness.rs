@@ -132,7 +132,12 @@ impl Handlers {
         if freshness.results.receiver_count() > 0 {
             freshness.request_read(Requester::RegisteredKey);
         }
+        let syncer = self.context.ledger.get_syncer();
         loop {
+            // After a crash, only such a read shows that the ledger has regained every commit.
+            if !syncer.is_height_confirmed() {
+                freshness.request_read(Requester::RegisteredKey);
+            }
             freshness.wait_until_read_is_due().await;
             wait_for_quorum(true).await;
             let started_at = freshness.begin_read();
@@ -143,8 +148,9 @@ impl Handlers {
             };
             match result {
                 Ok(head) => {
-                    freshness
-                        .record_head(started_at, head.map_or(Height(0), |it| it.header.height));
+                    let height = head.map_or(Height(0), |it| it.header.height);
+                    freshness.record_head(started_at, height);
+                    syncer.confirm_height(height);
                     is_expiry_logged = false;
                 }
                 Err(error) => {
