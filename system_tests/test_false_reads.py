@@ -43,3 +43,24 @@ def test_a_replica_that_signs_a_false_history_is_flagged(new_devnet: Devnet) -> 
     expected = {"auditor": "auditor-0", "accused": public_key, "offense": "false_response"}
     assert wait_for_evidence(devnet) == expected
     assert "flagged already" in devnet.run_script("kiravale evidence submit e.json")
+
+
+def test_a_denial_of_the_record_of_another_key_is_flagged(new_devnet: Devnet) -> None:
+    """A quorum has registered the record's signer, so its member proof has several entries."""
+    devnet = new_devnet
+    devnet.run_script("kiravale keygen second.key")
+    devnet.pass_proposal("register-client second.key --member member-0", [1, 2, 3])
+    record = ["--kind=payment_release", "--trade-id=LC-1", "--payload=x", "--key=second.key"]
+    entry = devnet.run_json_command("submit", *record)["entry"]
+    devnet.wait_until_voting(0)
+    devnet.inject_faults(0, sends_false_replies=True)
+
+    def is_flagged_after_lookup() -> bool:
+        request_id = entry["request"]["envelope"]["request_id"]
+        assert devnet.run_json_command("get", f"--request-id={request_id}")["entry"] == entry
+        return bool(devnet.run_json_command("evidence", "list"))
+
+    wait_until(is_flagged_after_lookup)
+    assert wait_for_evidence(devnet)["member"] == "member-0"
+    offense = json.loads((devnet.working_directory / "e.json").read_text())["offense"]
+    assert len(offense["false_absence"]["member_proof"]) == 3

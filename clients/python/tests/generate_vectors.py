@@ -42,6 +42,7 @@ from kiravale.evidence import (
     Incarnation,
     InvalidBatch,
     Offense,
+    ProofEntry,
     RunDigests,
     SignedBatch,
     SignedVote,
@@ -472,7 +473,8 @@ def generate_absence_evidence() -> Vectors:
             receipt, get_public_key("v2"), sign_statement("v2", RECEIPT_TAG, receipt)
         )
         read = FalseRead(signed, OmittedEntry.from_certificate(record))
-        return accuse(FalseAbsence(FalseResponse(read, None), member_proof))
+        entries = tuple(ProofEntry(it.entry, it.merkle_path) for it in member_proof)
+        return accuse(FalseAbsence(FalseResponse(read, None), entries, proof.head))
 
     second_proof = certify_request(proof.entry.request, 2)
     yield from {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::{decode, format_json};
-use kiravale_types::governance::verify_member_proof;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, verify_member_proof};
 use kiravale_types::text_file::FileError;
 use kiravale_types::{
     CertificateError, CertifiedHead, CommitCertificate, Committee, DecodeError, Digest, EntryKind,
@@ -89,6 +89,25 @@ impl Consortium {
     pub fn find_member(&self, key: &PublicKey) -> Option<String> {
         let proven = self.members.read().get(key).map(|(member, _)| member.clone());
         proven.or_else(|| self.committee.read().find_member_name(key).map(str::to_owned))
+    }
+
+    /// Like [`Consortium::find_member`], but only for a client key.
+    pub(crate) fn find_client_member(&self, key: &PublicKey) -> Option<String> {
+        let is_registration = |certificate: &CommitCertificate| {
+            matches!(
+                GovernanceEntry::decode(certificate.entry.request.get_payload()),
+                Ok(GovernanceEntry::Propose(GovernanceAction::RegisterClient { key: it, .. }))
+                    if it.public_key == *key
+            )
+        };
+        let is_client = matches!(self.get_initial_role(key), Some(Role::Client { .. }))
+            || self.members.read().get(key).is_some_and(|(_, it)| it.iter().any(is_registration));
+        self.find_member(key).filter(|_| is_client)
+    }
+
+    /// Returns the remembered proof for `key`. A key of the genesis file has an empty one.
+    pub(crate) fn get_member_proof(&self, key: &PublicKey) -> Vec<CommitCertificate> {
+        self.members.read().get(key).map(|(_, proof)| proof.clone()).unwrap_or_default()
     }
 
     /// Verifies `proof`, and returns and remembers the member that it shows for `key` (G6).

@@ -20,7 +20,7 @@ use crate::evidence::submit_and_observe;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::get_height;
 use crate::timeline::PageQuery;
-use crate::{Error, Replica, ValidatorClient};
+use crate::{Consortium, Error, Replica, ValidatorClient};
 
 /// A read waits this long for its evidence to be taken, so that a short-lived process submits it
 /// too, and as long again if it must be repeated. The submission then continues in the background.
@@ -70,7 +70,9 @@ pub(crate) async fn report_false_read(
 ) -> Option<Error> {
     let (identity, validator) = (&connection.identity, connection.validator);
     let committee = identity.consortium.get_committee();
-    let fault = match read.judge_receipt(&committee) {
+    let signer = read.omitted.as_ref().map(|entry| entry.envelope.client);
+    let member = signer.and_then(|key| identity.consortium.find_member(&key));
+    let fault = match read.judge_with_member(&committee, member.as_deref()) {
         Verdict::Correct | Verdict::Unsigned => return None,
         Verdict::Faulty(fault) => Some(fault),
         // The validators know whether the head's validator set exists.
@@ -78,7 +80,7 @@ pub(crate) async fn report_false_read(
     };
     let epoch = recent_head.as_ref().map(|head| head.header.epoch);
     let recent_height = get_height(&recent_head);
-    let evidence = Evidence::from_false_read(&committee, read.clone(), recent_head);
+    let evidence = build_evidence(&identity.consortium, read.clone(), recent_head);
     if validator == Replica::INDEX || committee.find_validator(&evidence.accused).is_some() {
         if let Some(observer) = &identity.config.read_observer {
             observer.observe_evidence(validator, &evidence, fault.is_some());
@@ -105,22 +107,21 @@ pub(crate) async fn report_false_read(
 /// Reports the search in `dated` if it omits the entry of `certificate`.
 pub(crate) async fn report_omission(
     connection: &Arc<Connection>,
-    mut dated: DatedReceipt,
+    dated: DatedReceipt,
     certificate: &CommitCertificate,
 ) -> Option<Error> {
-    // The receipt of an absence covers only the queried key, so a server that has denied the record
-    // of another key of the member is asked for that key's.
-    let recorded_key = certificate.entry.request.get_key();
-    if let ServedContent::Search(search) = &dated.receipt.body.content
-        && matches!(search.query, SearchQuery::Request(key) if key != recorded_key)
-        && certificate.entry.position < search.end
-    {
-        let accused = ValidatorClient(connection.clone());
-        let query = Box::pin(accused.query_outcome(recorded_key, None));
-        dated = timeout(RESPONSE_TIMEOUT, query).await.ok()?.ok()?.1;
-    }
     let read = FalseRead { receipt: dated.receipt, omitted: Some(Box::new(certificate.into())) };
-    report_false_read(connection, read, dated.recent_head, None).await
+    report_false_read(connection, read, dated.recent_head, dated.request_key).await
+}
+
+fn build_evidence(
+    consortium: &Consortium,
+    read: FalseRead,
+    recent_head: Option<Arc<CertifiedHead>>,
+) -> Evidence {
+    let proof = read.omitted.as_ref().map(|it| consortium.get_member_proof(&it.envelope.client));
+    Evidence::from_false_read(&consortium.get_committee(), read, recent_head)
+        .with_member_proof(proof.unwrap_or_default())
 }
 
 /// Outlasts an outage of the validators or of the signer, unless later evidence against the same key
@@ -199,9 +200,12 @@ impl AccusedRead {
         let accused = &self.accused;
         match (&self.read.receipt.body.content, self.request_key) {
             (ServedContent::Search(search), _) => {
-                let DatedReceipt { receipt, recent_head } = self.repeat_search(search).await?;
+                let DatedReceipt { receipt, recent_head, request_key } =
+                    self.repeat_search(search).await?;
                 let read = FalseRead { receipt, omitted: self.read.omitted.clone() };
-                report_false_read(&accused.0, read, recent_head, None).await.map_or(Ok(()), Err)
+                report_false_read(&accused.0, read, recent_head, request_key)
+                    .await
+                    .map_or(Ok(()), Err)
             }
             (_, Some(key)) => accused.query_outcome(key, None).await.map(drop),
             (ServedContent::Entry(entry), None) => {
@@ -223,6 +227,9 @@ impl AccusedRead {
 
     async fn repeat_search(&self, search: &ServedSearch) -> Result<DatedReceipt, Error> {
         if let SearchQuery::Request(key) = search.query {
+            return Ok(self.accused.query_outcome(key, None).await?.1);
+        }
+        if let (SearchQuery::MemberRequest { .. }, Some(key)) = (&search.query, self.request_key) {
             return Ok(self.accused.query_outcome(key, None).await?.1);
         }
         let mut known_positions = search.positions.clone();

@@ -195,6 +195,10 @@ impl ValidatorClient {
         let proof: Result<Vec<CommitCertificate>, _> =
             entries.iter().map(|it| decode(it)).collect();
         let proof = proof.map_err(|cause| Error::new_invalid_response(validator, cause))?;
+        // Evidence has room for one head (T2).
+        if proof.iter().any(|it| it.head != proof[0].head) {
+            return Err(Error::new_invalid_response(validator, "member proof has several heads"));
+        }
         let member = consortium.add_member_proof(key, proof);
         member.map_err(|cause| Error::new_invalid_response(validator, cause))
     }

@@ -37,6 +37,8 @@ pub(crate) struct ReadVerifier {
     recent_hash: Digest,
     /// The key of a look-up by request id.
     request_key: Option<RequestKey>,
+    /// The member that a look-up by request id has named.
+    member: Option<String>,
     /// The last head as it arrived, which receipts cover.
     served_head: Option<Arc<CertifiedHead>>,
     /// The same header with verified votes.
@@ -48,6 +50,8 @@ pub(crate) struct ReadVerifier {
 pub(crate) struct DatedReceipt {
     pub receipt: SignedReceipt,
     pub recent_head: Option<Arc<CertifiedHead>>,
+    /// The key of a look-up by request id.
+    pub request_key: Option<RequestKey>,
 }
 
 /// What a look-up asks for.
@@ -72,9 +76,14 @@ impl ReadVerifier {
             recent_head,
             recent_hash,
             request_key: None,
+            member: None,
             served_head: None,
             verified_head: None,
         }
+    }
+
+    pub fn with_member(self, member: Option<String>) -> Self {
+        Self { member, ..self }
     }
 
     /// Returns the field `recent_head` of the request.
@@ -125,7 +134,9 @@ impl ReadVerifier {
                     }
                     LookupKey::Position(_) => ServedContent::Head,
                     LookupKey::Request(key) => ServedContent::Search(ServedSearch::new_empty(
-                        SearchQuery::Request(key),
+                        self.member.take().map_or(SearchQuery::Request(key), |member| {
+                            SearchQuery::MemberRequest { member, request_id: key.request_id }
+                        }),
                         end,
                     )),
                 };
@@ -233,7 +244,11 @@ impl ReadVerifier {
         if let Some(observer) = &identity.config.read_observer {
             observer.observe_receipt(&receipt);
         }
-        let dated = DatedReceipt { receipt, recent_head: self.recent_head.clone() };
+        let dated = DatedReceipt {
+            receipt,
+            recent_head: self.recent_head.clone(),
+            request_key: self.request_key,
+        };
         match self.verify_body(&dated.receipt.body).await {
             Ok(()) => Ok(dated),
             Err(cause) => {

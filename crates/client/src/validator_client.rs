@@ -212,8 +212,11 @@ impl ValidatorClient {
         expires_at: Option<Timestamp>,
         allow_stale: bool,
     ) -> Result<(RequestOutcome, DatedReceipt), Error> {
-        let verifier = self.build_read_verifier();
+        Box::pin(self.find_member(key.client)).await?;
+        let member = self.0.identity.consortium.find_client_member(&key.client);
+        let verifier = self.build_read_verifier().with_member(member.clone());
         let message = v1::GetOutcomeRequest {
+            member,
             client: Bytes::copy_from_slice(&key.client.0),
             request_id: Bytes::copy_from_slice(&key.request_id.0),
             allow_stale,

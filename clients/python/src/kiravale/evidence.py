@@ -24,7 +24,7 @@ from kiravale.encoding import (
 )
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.receipt import FalseRead, MemberRequestQuery, SearchContent
-from kiravale.request import MAX_PAYLOAD_BYTES, read_submitted_envelope
+from kiravale.request import MAX_PAYLOAD_BYTES, Entry, read_submitted_envelope
 
 BATCH_TAG = "kiravale/batch/v1"
 
@@ -143,9 +143,16 @@ class FalseResponse:
 
 
 @dataclass(frozen=True)
+class ProofEntry:
+    entry: Entry
+    merkle_path: tuple[Digest, ...]
+
+
+@dataclass(frozen=True)
 class FalseAbsence:
     response: FalseResponse
-    member_proof: tuple[CommitCertificate, ...]
+    member_proof: tuple[ProofEntry, ...]
+    proof_head: CertifiedHead | None
 
     def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
         content, omitted = self.response.read.receipt.body.content, self.response.read.omitted
@@ -153,10 +160,14 @@ class FalseAbsence:
             omitted
             and isinstance(content, SearchContent)
             and isinstance(content.query, MemberRequestQuery)
-            and all(it.head == self.member_proof[0].head for it in self.member_proof)
+            and (self.proof_head or not self.member_proof)
         ):
             return False
-        member = consortium.add_member_proof(omitted.envelope.client, self.member_proof)
+        head = self.proof_head
+        proof = [
+            CommitCertificate(1, it.entry, it.merkle_path, head) for it in self.member_proof if head
+        ]
+        member = consortium.add_member_proof(omitted.envelope.client, proof)
         return self.response.is_proven(consortium, accused, member)
 
 

@@ -153,6 +153,7 @@ impl Target for ApiTarget {
             client: request.get_client().0.to_vec().into(),
             request_id: request.get_key().request_id.0.to_vec().into(),
             expires_at_ms: Some(1),
+            member: Some("member-0".to_owned()),
         };
         let bodies = [
             encode_grpc_frame(&submission),

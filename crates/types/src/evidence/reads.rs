@@ -9,7 +9,8 @@ use super::{Evidence, EvidenceError, Offense, require_offense};
 use crate::governance::verify_member_proof;
 use crate::receipt::{FalseRead, SearchQuery, ServedContent, Verdict};
 use crate::{
-    CertificateError, CertifiedHead, CommitCertificate, Committee, Height, PositionRange, PublicKey,
+    CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, Height,
+    PositionRange, PublicKey,
 };
 
 /// A false receipt, and the head that dates it.
@@ -28,8 +29,19 @@ pub struct FalseResponse {
 pub struct FalseAbsence {
     /// The receipt and the omitted record.
     pub response: FalseResponse,
-    /// The member proof of the record's signer (G6), under one head.
-    pub member_proof: Vec<CommitCertificate>,
+    /// The member proof of the record's signer (G6).
+    pub member_proof: Vec<ProofEntry>,
+    /// The head of all its entries. With a head each, the approvals of a large quorum would not fit.
+    pub proof_head: Option<Arc<CertifiedHead>>,
+}
+
+/// A [`CommitCertificate`] without its head.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs)]
+pub struct ProofEntry {
+    pub entry: Entry,
+    pub merkle_path: Vec<Digest>,
 }
 
 impl Evidence {
@@ -48,11 +60,20 @@ impl Evidence {
         }
     }
 
-    /// Adds the `member_proof` of the omitted record's signer, if the receipt names a member.
+    /// Adds the `member_proof` of the omitted record's signer, if the receipt names a member. Its
+    /// certificates must have one head.
     pub fn with_member_proof(self, member_proof: Vec<CommitCertificate>) -> Self {
+        let proof_head = member_proof.first().map(|it| it.head.clone());
+        let entries = member_proof.into_iter();
+        let member_proof =
+            entries.map(|it| ProofEntry { entry: it.entry, merkle_path: it.merkle_path }).collect();
         let offense = match self.offense {
             Offense::FalseResponse(response) if response.find_member_claim().is_some() => {
-                Offense::FalseAbsence(Box::new(FalseAbsence { response: *response, member_proof }))
+                Offense::FalseAbsence(Box::new(FalseAbsence {
+                    response: *response,
+                    member_proof,
+                    proof_head,
+                }))
             }
             offense => offense,
         };
@@ -69,10 +90,12 @@ impl FalseAbsence {
         let claim = self.response.find_member_claim();
         let (signer, _) =
             claim.ok_or(EvidenceError::NoOffense("no record of a member is omitted"))?;
-        // It bounds the signatures that a block verifies for one piece of evidence.
-        let has_one_head = self.member_proof.windows(2).all(|pair| pair[0].head == pair[1].head);
-        require_offense(has_one_head, "member_proof has several heads")?;
-        verify_member_proof(committee, signer, &self.member_proof).map_err(|error| match error {
+        let certify = |ProofEntry { entry, merkle_path }| {
+            Some(CommitCertificate::new(entry, merkle_path, self.proof_head.clone()?))
+        };
+        let proof: Option<Vec<_>> = self.member_proof.iter().cloned().map(certify).collect();
+        let proof = proof.ok_or(EvidenceError::NoOffense("member_proof has no proof_head"))?;
+        verify_member_proof(committee, signer, &proof).map_err(|error| match error {
             CertificateError::ValidatorSet(hash) => EvidenceError::UnknownValidatorSet(hash),
             _ => EvidenceError::NoOffense("member_proof is not valid"),
         })

@@ -32,8 +32,6 @@ pub struct Registry {
     pub(super) proof_index: ProofIndex,
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
-    /// The first entry that executed an action which the earlier rules refuse.
-    pub(super) current_rules_position: Option<Position>,
 }
 
 /// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
@@ -172,13 +170,12 @@ impl Registry {
             obsolete_positions: BTreeSet::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
-            current_rules_position: None,
         }
     }
 
     /// See [`crate::ChainState::deserialize_format_3`].
     pub(crate) fn deserialize_format_3(reader: &mut impl io::Read) -> io::Result<Self> {
-        Ok(Self {
+        let registry = Self {
             set_number: BorshDeserialize::deserialize_reader(reader)?,
             max_validator_count: BorshDeserialize::deserialize_reader(reader)?,
             members: BorshDeserialize::deserialize_reader(reader)?,
@@ -188,8 +185,10 @@ impl Registry {
             obsolete_positions: BorshDeserialize::deserialize_reader(reader)?,
             proof_index: BorshDeserialize::deserialize_reader(reader)?,
             damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
-            current_rules_position: BorshDeserialize::deserialize_reader(reader)?,
-        })
+        };
+        // No rule reads the last field of that format.
+        Option::<Position>::deserialize_reader(reader)?;
+        Ok(registry)
     }
 
     /// Returns the number of the current validator set.
@@ -238,6 +237,11 @@ impl Registry {
     /// Returns the name of the member that holds or held `key`. It never changes.
     pub fn find_member_name(&self, key: &PublicKey) -> Option<&str> {
         Some(&self.members[self.keys.get(key)?.get_member()? as usize].validator.name)
+    }
+
+    /// Returns whether `key` is or was a client key of the member `name`.
+    pub fn is_member_client(&self, name: &str, key: &PublicKey) -> bool {
+        self.find_client_member(key).is_some() && self.find_member_name(key) == Some(name)
     }
 
     /// Iterates over every client key that the member `name` holds or held.

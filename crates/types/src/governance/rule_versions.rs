@@ -3,7 +3,7 @@
 
 use super::rules::is_own_action;
 use super::{EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, Registry};
-use crate::{PublicKey, Request};
+use crate::Request;
 
 /// The rules by which a block's entries are chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,7 +15,8 @@ pub enum RuleVersion {
     /// quorum (G1), a proposal outlasts the removal of its subject (G2), and only the true quorum
     /// reserves a key (G6).
     Second,
-    /// Validator protocol 3.
+    /// Validator protocol 3: an exclusion can hold, an addition has no proof of possession, and
+    /// evidence names neither a member nor a replica.
     Third,
     /// The rules of every new block.
     Current,
@@ -67,23 +68,8 @@ impl Registry {
         }
     }
 
-    /// Returns whether an action was executed that the earlier rules refuse. A reader that replays
-    /// the ledger by those rules skips it, and so lacks keys.
-    pub fn requires_current_rules(&self) -> bool {
-        self.current_rules_position.is_some()
-    }
-
-    /// Returns whether such a reader is certain to know the client key `key`: it was registered before
-    /// the first skipped action, or by one entry of a governance key in the genesis file.
-    pub fn is_known_by_earlier_rules(&self, key: &PublicKey) -> bool {
-        self.current_rules_position.is_none_or(|first_skipped| {
-            let positions = self.list_proof_positions(key);
-            positions.len() <= 1 || positions.last() < Some(&first_skipped)
-        })
-    }
-
-    /// Refuses an `action` that only [`RuleVersion::Current`] proposes or executes.
-    pub(super) fn check_earlier_rules(
+    /// Refuses an `action` that no rules before [`RuleVersion::Third`] propose or execute.
+    fn check_earlier_rules(
         &self,
         action: &GovernanceAction,
         location: &EntryLocation,

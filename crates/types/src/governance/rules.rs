@@ -288,9 +288,6 @@ impl Registry {
     /// `action` must have passed [`Registry::check_action`].
     pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
         use GovernanceAction as Action;
-        if self.check_earlier_rules(&action, location).is_err() {
-            self.current_rules_position.get_or_insert(location.position);
-        }
         match action {
             Action::RegisterClient { member, key } => {
                 let (number, record) = self.get_checked_member(&member);

@@ -78,7 +78,9 @@ impl Ledger for GrpcService {
         let key = decode_request_key(&message.client, &message.request_id)?;
         let read = decode_read_call(&call, &message.recent_head)?;
         let read = ReadCall { allow_stale: message.allow_stale, ..read };
-        let lookup = self.0.get_outcome(read, key, message.expires_at_ms.map(Timestamp)).await?;
+        let (member, expires_at) =
+            (message.member.as_deref(), message.expires_at_ms.map(Timestamp));
+        let lookup = self.0.get_outcome(read, key, member, expires_at).await?;
         Ok(Response::new(ResponseEncoder::default().encode_lookup(&lookup)))
     }
 

@@ -135,7 +135,7 @@ pub(super) async fn get_outcome(
 ) -> Result<Response, HttpError> {
     let OutcomeParameters { expires_at_ms, version, allow_stale } = parameters?.0;
     let call = ReadCall { allow_stale, ..call };
-    let lookup = handlers.get_outcome(call, key?.0, expires_at_ms).await?;
+    let lookup = handlers.get_outcome(call, key?.0, None, expires_at_ms).await?;
     build_lookup_response(&handlers, call, lookup, version).await
 }
 

@@ -172,15 +172,17 @@ impl Handlers {
         &self,
         call: ReadCall,
         key: RequestKey,
+        member: Option<&str>,
         expires_at: Option<Timestamp>,
     ) -> Result<ReadResponse, ReadError> {
-        self.confirm_absence(call, || self.read_outcome(call, key, expires_at)).await
+        self.confirm_absence(call, || self.read_outcome(call, key, member, expires_at)).await
     }
 
     async fn read_outcome(
         &self,
         call: ReadCall,
         key: RequestKey,
+        member: Option<&str>,
         expires_at: Option<Timestamp>,
     ) -> Result<ReadResponse, ReadError> {
         let class = match call.caller.role {
@@ -198,7 +200,7 @@ impl Handlers {
                 .charge_reply(call.caller.into(), ReplyKind::OutcomeQuery, 0)
                 .await;
             let rejoin_check = self.check_rejoined();
-            let reading = self.find_request(key, class).await?;
+            let reading = self.find_request(key, member, class).await?;
             if class == ReadClass::Essential {
                 charge.settle_cost((reading.count_cost_bytes() - RESPONSE_COST_BYTES) as usize);
             }
@@ -344,8 +346,28 @@ impl Handlers {
         self.serve_read(call, call.get_class(), reservation, read).await
     }
 
-    async fn find_request(&self, key: RequestKey, class: ReadClass) -> Result<Reading, ReadError> {
-        let query = SearchQuery::Request(key);
+    /// With `member`, an absence is stated for all client keys of that member.
+    async fn find_request(
+        &self,
+        key: RequestKey,
+        member: Option<&str>,
+        class: ReadClass,
+    ) -> Result<Reading, ReadError> {
+        let query = match member {
+            None => SearchQuery::Request(key),
+            // The index searches a member only through one of its client keys.
+            Some(member)
+                if self
+                    .context
+                    .ledger
+                    .get_chain_state()
+                    .registry
+                    .is_member_client(member, &key.client) =>
+            {
+                SearchQuery::MemberRequest { member: member.to_owned(), request_id: key.request_id }
+            }
+            Some(_) => return Err(ReadError::Behind),
+        };
         let Some(head) = self.get_served_head()? else {
             return Ok(Reading::from_absence(None, query));
         };

@@ -314,7 +314,7 @@ async fn outcome_reads_of_one_member_count_against_the_total() {
             recent_head: kiravale_types::Digest::ZERO,
         };
         for _ in 0..READ_COUNT {
-            handlers.get_outcome(call, document.get_key(), None).await.unwrap();
+            handlers.get_outcome(call, document.get_key(), None, None).await.unwrap();
         }
     };
     let start = Instant::now();

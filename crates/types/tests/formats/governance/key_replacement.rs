@@ -20,9 +20,7 @@ fn a_thief_cannot_register_a_proposed_governance_key_as_a_client_key() {
     let registration = Action::RegisterClient { member: format_name(3), key };
     assert_eq!(ledger.propose_action(3, registration), Err(Error::InvalidProof));
     ledger.propose_action(1, build_replacement(key)).unwrap();
-    assert!(!ledger.registry.requires_current_rules());
     ledger.pass_action(build_replacement(key)).unwrap();
-    assert!(ledger.registry.requires_current_rules());
     assert_eq!(ledger.get_role(&new_key), GOVERNANCE_ROLE);
 }
 
@@ -36,7 +34,6 @@ fn earlier_rules_record_only_replacements_with_client_proofs() {
         let id = ledger.propose_action(0, replacement).unwrap();
         ledger.rules = RuleVersion::Current;
         (1..3).for_each(|member| ledger.apply_entry(member, Entry::Approve(id)).unwrap());
-        assert!(!ledger.registry.requires_current_rules());
         assert_eq!(ledger.get_role(&new_key), GOVERNANCE_ROLE);
     }
 }
@@ -67,12 +64,10 @@ fn a_quorum_registers_a_client_at_the_registration_limit() {
     assert_eq!(ledger.propose_action(1, action), Err(Error::RegistrationLimit));
     ledger.apply_entry(1, Entry::Approve(id)).unwrap();
     assert_eq!(ledger.apply_entry(2, Entry::Approve(id)), Err(Error::RegistrationLimit));
-    assert!(!ledger.registry.requires_current_rules());
 
     ledger.rules = RuleVersion::Current;
     ledger.apply_entry(2, Entry::Approve(id)).unwrap();
     assert_eq!(ledger.get_role(&client), Some(Role::Client { member: ValidatorIndex(3) }));
-    assert!(ledger.registry.requires_current_rules());
 }
 
 #[test]
