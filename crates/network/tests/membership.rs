@@ -260,7 +260,7 @@ async fn handshake_passes_missed_set_changes_in_either_direction() {
             [(&third_set, ahead), (&cluster.consortium, behind)].map(|(set, id)| {
                 Validator::start(build_membership(set, id.as_usize()), cluster.get_listener(id))
             });
-        wait_until(|| behind.transport.is_connected(ahead, Channel::Bulk)).await;
+        behind.wait_for_peers(1).await;
         assert_eq!(behind.transport.get_set_exchange().get_committee().get_number(), 2);
     }
 }

@@ -18,6 +18,7 @@ mod local_cluster;
 mod member_workflow;
 mod migration;
 mod second_process;
+mod set_changes;
 mod setup_files;
 mod slow_consumers;
 mod state_loss;

@@ -89,7 +89,7 @@ pub(super) async fn open_channel(
     channel: Channel,
 ) -> io::Result<PeerConnection> {
     let handshake = async {
-        let committee = select_committee(transport, channel);
+        let committee = transport.get_set_exchange().get_committee();
         let (own_hello, sent_at) = (Hello::new(&committee, channel), Instant::now());
         own_hello.write_to(&mut stream).await?;
         let peer_hello = Hello::read_from(&mut stream).await?;
@@ -186,7 +186,7 @@ pub(super) async fn accept_peer(
     let handshake = async {
         let peer_hello = Hello::read_from(&mut stream).await?;
         let (channel, committee) =
-            (peer_hello.channel, select_committee(transport, peer_hello.channel));
+            (peer_hello.channel, transport.get_set_exchange().get_committee());
         let own_hello = Hello::new(&committee, channel);
         // The reply precedes the check, so that the dialer can log the cause of a refusal.
         own_hello.write_to(&mut stream).await?;
@@ -271,22 +271,12 @@ impl Hello {
             )
         } else if peer.ledger_id != self.ledger_id {
             format!("peer has ledger id {}, expected {}", peer.ledger_id, self.ledger_id)
-        } else if peer.set_number != self.set_number && self.channel != Channel::Bulk {
-            format!("peer is in validator set {}, expected {}", peer.set_number, self.set_number)
         } else if peer.channel != self.channel {
             format!("peer opened channel {:?}, expected {:?}", peer.channel, self.channel)
         } else {
             return Ok(());
         };
         Err(build_error(message))
-    }
-}
-
-/// The core's frames do not name their set, so their channels open only within one.
-fn select_committee(transport: &Transport, channel: Channel) -> Arc<Committee> {
-    match channel {
-        Channel::Bulk => transport.get_set_exchange().get_committee(),
-        _ => transport.get_table().committee.clone(),
     }
 }
 

@@ -1,5 +1,6 @@
-//! The first step of a graceful stop: admitted requests get their outcomes.
+//! The first step of a graceful stop: admitted requests get their outcomes, and the core hands over.
 
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,23 +13,26 @@ const SETTLE_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Api {
     /// Refuses new requests with a hint to use other validators, and blocks until the admitted
-    /// ones are answered or the timeout passes. The validator keeps voting meanwhile.
+    /// ones are answered and no peer waits for the core, or the timeout passes. It keeps voting meanwhile.
     pub fn drain_requests(&self) {
-        self.0.context.core.stop_admission();
+        let context = &self.0.context;
+        context.core.request_stop();
         let deadline = Instant::now() + DRAIN_TIMEOUT;
-        let mut was_empty = false;
+        let mut was_drained = false;
         while Instant::now() < deadline {
             thread::sleep(SETTLE_INTERVAL);
-            let is_empty = self.0.pending.get_key_count() == 0;
-            if is_empty && was_empty {
+            let is_core_ready = context.core.is_ready_to_stop.load(Ordering::Relaxed)
+                || !context.get_membership().is_voter;
+            let is_drained = is_core_ready && self.0.pending.get_key_count() == 0;
+            if is_drained && was_drained {
                 return;
             }
-            was_empty = is_empty;
+            was_drained = is_drained;
         }
         let request_count = self.0.pending.get_key_count();
         tracing::warn!(
             request_count,
-            "stopping with unanswered requests; their clients resend them"
+            "stopping before the handover is complete; clients resend the unanswered requests"
         );
     }
 }

@@ -140,7 +140,8 @@ async fn wait_for_key_retirement(handlers: &Handlers, server_key: PublicKey) {
 }
 
 /// Yields the connections of `listener`, and never ends.
-pub(crate) fn accept_streams(listener: TcpListener) -> impl Stream<Item = TcpStream> {
+#[cfg(test)]
+pub(super) fn accept_streams(listener: TcpListener) -> impl Stream<Item = TcpStream> {
     stream::unfold(listener, async |listener| Some((accept_stream(&listener).await, listener)))
 }
 

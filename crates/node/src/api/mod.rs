@@ -43,7 +43,7 @@ use tokio::task::JoinSet;
 
 use self::flow_control::FlowControl;
 use self::governance::Authority;
-pub(crate) use self::listener::{accept_stream, accept_streams};
+pub(crate) use self::listener::accept_stream;
 use self::pending::PendingTable;
 pub(crate) use self::readiness::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use self::reads::ReadResources;
@@ -188,6 +188,11 @@ impl Api {
     /// Lets `server` answer the catch-up requests of followers. Call it once.
     pub fn set_catch_up_server(&self, server: Arc<Responder>) {
         let _ = self.0.catch_up_server.set(server);
+    }
+
+    /// Makes the clients resend every pending request, after the core that held them was dropped.
+    pub fn refuse_pending_requests(&self) {
+        self.0.pending.resolve_timeouts(std::time::Instant::now());
     }
 
     /// Answers requests that the lane did not admit (L5).

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use kiravale_consensus::{Event, Message, RefusalReason, Status};
+use kiravale_consensus::{Event, LinkEvent, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::status::{BlockerReason, CatchUpProgress};
 use kiravale_types::{Request, ValidatorIndex, ValidatorSet};
@@ -25,6 +25,9 @@ pub struct CoreHandle {
     status: Arc<Mutex<Arc<Status>>>,
     status_signal: Arc<Notify>,
     is_stopping: Arc<AtomicBool>,
+    /// Whether the core has handed over after [`CoreHandle::request_stop`].
+    pub(crate) is_ready_to_stop: Arc<AtomicBool>,
+    generation: Arc<Mutex<u64>>,
     has_inapplicable_block: Arc<AtomicBool>,
     is_version_refused: Arc<AtomicBool>,
     /// Whether f + 1 validators refuse the access token of this follower.
@@ -75,6 +78,8 @@ impl CoreHandle {
             metrics: Arc::default(),
             input_backlog: Arc::default(),
             is_stopping: Arc::default(),
+            is_ready_to_stop: Arc::default(),
+            generation: Arc::default(),
             has_inapplicable_block: Arc::default(),
             is_version_refused: Arc::default(),
             is_key_refused: watch::Sender::default(),
@@ -146,9 +151,13 @@ impl CoreHandle {
             event,
             Event::BlockBuilt(..)
                 | Event::Synced(_)
-                | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
+                | Event::Link(
+                    _,
+                    LinkEvent::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
+                )
         );
-        let is_deferred = matches!(event, Event::Message(_, Message::Heartbeat(_)));
+        let is_deferred =
+            matches!(event, Event::Link(_, LinkEvent::Message(_, Message::Heartbeat(_))));
         let queued = QueuedEvent { event, queued_at: Instant::now(), is_deferred, _permit: permit };
         self.inbox.extend([queued], !is_deferred);
         if is_critical {
@@ -198,8 +207,42 @@ impl CoreHandle {
         is_changed
     }
 
-    /// Makes the status refuse requests from now on.
-    pub(crate) fn stop_admission(&self) {
+    /// Discards the events of a core that has been dropped.
+    pub(crate) fn discard_events(&self) {
+        let mut generation = self.generation.lock();
+        *generation += 1;
+        self.inbox.clear_items();
+    }
+
+    /// Returns the number of cores and followers that have been dropped.
+    pub(crate) fn get_generation(&self) -> u64 {
+        *self.generation.lock()
+    }
+
+    /// Queues the result of work that began in `generation`, unless that core has been dropped.
+    pub(crate) fn push_result(&self, generation: u64, event: Event) {
+        if let current = self.generation.lock()
+            && *current == generation
+        {
+            self.push_event(event);
+        }
+    }
+
+    /// Publishes the first status in a validator set, and forgets what used the previous indexes.
+    pub(crate) fn reset_status(&self, status: Status) {
+        *self.unreachable_peers.lock() = ValidatorSet::default();
+        *self.durably_accused.lock() = ValidatorSet::default();
+        self.publish_catch_up(None);
+        self.publish_status(Arc::new(status));
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    /// Makes the status refuse requests from now on, and the core hand over its duties.
+    pub(crate) fn request_stop(&self) {
+        self.push_event(Event::StopRequested);
         let mut status = self.status.lock();
         self.is_stopping.store(true, Ordering::Relaxed);
         Arc::make_mut(&mut status).refusal = Some(RefusalReason::NotReady);

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use kiravale_client::{Client, ClientConfig, Consortium};
+use kiravale_network::Membership;
 use kiravale_proto::KeySuccession;
 use kiravale_types::{Committee, MemberId, SecretKey, ValidatorIndex};
 use tokio::sync::watch;
@@ -30,6 +31,14 @@ impl OwnMembership {
     /// Returns `None` for a key that no set has had: a candidate's or a replica's.
     pub fn find_own_member(&self) -> Option<MemberId> {
         self.committee.find_member(&self.key.get_public_key()).map(|member| member.id)
+    }
+
+    pub fn to_transport_membership(&self) -> Membership {
+        Membership {
+            committee: self.committee.clone(),
+            key: self.key.clone(),
+            is_voter: self.is_voter,
+        }
     }
 
     /// Returns a receiver whose value never changes.

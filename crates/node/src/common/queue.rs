@@ -23,8 +23,16 @@ struct State<T> {
     /// Whether `items` holds an item that must not wait for the end of a pause.
     is_interrupted: bool,
     is_closed: bool,
+    /// See [`WorkQueue::stop_consumer`].
+    stop_step: Option<StopStep>,
     /// When a consumer last left the queue, unless one waits at it.
     busy_since: Option<Instant>,
+}
+
+/// What the next [`WorkQueue::take_all`] does for a consumer that must stop.
+enum StopStep {
+    TakeLastItems,
+    ReturnNone,
 }
 
 impl<T> Default for WorkQueue<T> {
@@ -40,6 +48,7 @@ impl<T> WorkQueue<T> {
             is_ready: false,
             is_interrupted: false,
             is_closed: false,
+            stop_step: None,
             busy_since: None,
         };
         Self {
@@ -79,7 +88,7 @@ impl<T> WorkQueue<T> {
 
     /// Lets items accumulate until `deadline`, or until [`WorkQueue::interrupt_pause`].
     pub fn pause_until(&self, deadline: Instant) {
-        let is_paused = |state: &mut State<T>| !state.is_interrupted;
+        let is_paused = |state: &mut State<T>| !state.is_interrupted && state.stop_step.is_none();
         self.interrupt_signal.wait_while_until(&mut self.state.lock(), is_paused, deadline);
     }
 
@@ -88,6 +97,14 @@ impl<T> WorkQueue<T> {
     pub fn take_all(&self, deadline: Option<Instant>) -> Option<Vec<T>> {
         let mut state = self.wait_until_ready(deadline);
         (state.is_ready, state.is_interrupted) = (false, false);
+        match state.stop_step.take() {
+            Some(StopStep::TakeLastItems) => state.stop_step = Some(StopStep::ReturnNone),
+            Some(StopStep::ReturnNone) => {
+                (state.is_ready, state.busy_since) = (!state.items.is_empty(), None);
+                return None;
+            }
+            None => {}
+        }
         (!state.is_closed || !state.items.is_empty()).then(|| state.items.drain(..).collect())
     }
 
@@ -109,6 +126,19 @@ impl<T> WorkQueue<T> {
         self.wake_signal.notify_all();
     }
 
+    /// Makes [`WorkQueue::take_all`] return the items so far, and then `None` once. Later items wait for
+    /// the next consumer.
+    pub fn stop_consumer(&self) {
+        self.state.lock().stop_step = Some(StopStep::TakeLastItems);
+        self.wake_signal.notify_all();
+        self.interrupt_signal.notify_all();
+    }
+
+    pub fn clear_items(&self) {
+        // Their destructors run outside the lock.
+        let _items = std::mem::take(&mut self.state.lock().items);
+    }
+
     pub fn get_length(&self) -> usize {
         self.state.lock().items.len()
     }
@@ -125,7 +155,8 @@ impl<T> WorkQueue<T> {
     fn wait_until_ready(&self, deadline: Option<Instant>) -> MutexGuard<'_, State<T>> {
         let mut state = self.state.lock();
         state.busy_since = None;
-        let is_idle = |state: &mut State<T>| !state.is_ready && !state.is_closed;
+        let is_idle =
+            |state: &mut State<T>| !state.is_ready && !state.is_closed && state.stop_step.is_none();
         match deadline {
             Some(deadline) if deadline <= Instant::now() => {}
             Some(deadline) => {
@@ -135,5 +166,22 @@ impl<T> WorkQueue<T> {
         }
         state.busy_since = Some(Instant::now());
         state
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stopped_consumer_takes_earlier_items_and_leaves_later_ones() {
+        let queue = WorkQueue::new();
+        queue.extend([1], false);
+        queue.stop_consumer();
+        assert_eq!(queue.take_all(None), Some(vec![1]));
+        queue.push(2);
+        assert_eq!(queue.take_all(None), None);
+        assert_eq!(queue.get_busy_duration(), Duration::ZERO);
+        assert_eq!(queue.take_all(None), Some(vec![2]));
     }
 }

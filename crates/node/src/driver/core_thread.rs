@@ -3,6 +3,7 @@
 //! Each round passes all queued events to the core, polls it once and dispatches its actions.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,8 +13,7 @@ use kiravale_consensus::{
     Validator,
 };
 use kiravale_network::{Channel, Priority, Transport};
-use kiravale_types::encoding::encode;
-use kiravale_types::{Committee, ValidatorIndex};
+use kiravale_types::{Committee, SecretKey, ValidatorIndex};
 use tokio::sync::watch;
 
 use super::stage_trace::StageTrace;
@@ -78,17 +78,38 @@ impl CoreThread {
         self.validator.get_status()
     }
 
-    /// Runs rounds until the inbox of `handle` is closed.
-    pub fn run(mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
+    /// Steps to `committee` in memory. It returns `false` unless the core is at that set's seal.
+    pub fn enter_next_set(&mut self, committee: &Arc<Committee>, key: &SecretKey) -> bool {
+        let is_entered = self.validator.enter_next_set(
+            committee.clone(),
+            key.clone().into(),
+            self.read_clocks(),
+        );
+        #[cfg(feature = "fault-injection")]
+        if is_entered {
+            self.faults.adversary.enter_next_set(self.validator.get_config());
+        }
+        is_entered
+    }
+
+    /// Runs rounds until the inbox of `handle` is closed, or stops its consumer.
+    pub fn run(&mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
         let mut deadline = Some(self.clock_origin);
         let mut idle_since = self.clock_origin;
         let mut reported_at = self.clock_origin;
         let mut serving_height = None;
-        let own_index =
-            dispatcher.api.get_context().get_membership().find_own_index().unwrap_or_default();
+        if handle.is_stopping() {
+            handle.push_event(Event::StopRequested);
+        }
+        let own_index = self.validator.get_config().own_index;
         let mut trace = StageTrace::new(&handle.metrics.stages, own_index);
-        while let Some(mut events) = handle.inbox.take_all(deadline) {
+        while let Some(events) = handle.inbox.take_all(deadline) {
             let started_at = Instant::now();
+            let resolve_event = |it: QueuedEvent| QueuedEvent {
+                event: self.validator.resolve_event(it.event),
+                ..it
+            };
+            let mut events: Vec<_> = events.into_iter().map(resolve_event).collect();
             trace.observe_events(&events, started_at);
             if started_at >= reported_at + BACKLOG_REPORT_INTERVAL {
                 reported_at = started_at;
@@ -120,6 +141,10 @@ impl CoreThread {
             log_status_change(&handle.get_status(), &status);
             *handle.durably_accused.lock() = self.validator.get_durably_accused();
             handle.publish_status(Arc::new(status));
+            handle.is_ready_to_stop.store(
+                handle.is_stopping() && self.validator.is_ready_to_stop(),
+                Ordering::Relaxed,
+            );
             handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());
             let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
             handle.inbox.pause_until(started_at + ROUND_INTERVAL.max(paced_interval));
@@ -196,7 +221,7 @@ impl Dispatcher {
                     send_frame(
                         recipient,
                         Channel::Control,
-                        encode(&message).into(),
+                        message.encode_frame(&self.committee),
                         Priority::NORMAL,
                     );
                 }

@@ -1,4 +1,4 @@
-//! What replaces the consensus core in an instance that does not vote.
+//! What replaces the consensus core in a validator that does not vote.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,17 +10,22 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
+use crate::api::Api;
 use crate::common::core_handle::CoreHandle;
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The thread that takes the events of a follower.
 pub(crate) struct Follower {
-    client: Client,
-    runtime: Handle,
-    /// Set only in a replica.
-    serving_height: Arc<Mutex<Option<Height>>>,
+    pub api: Api,
+    pub client: Client,
+    pub runtime: Handle,
+    pub serving_height: ServingHeight,
 }
+
+/// The height from which a replica serves reads, if any. A set change keeps it.
+#[derive(Clone, Default)]
+pub(crate) struct ServingHeight(Arc<Mutex<Option<Height>>>);
 
 /// Returns the status of a follower whose ledger ends at `state`. Its phase is `Starting`, so the
 /// API takes no request and serves no read.
@@ -41,60 +46,68 @@ fn describe_ledger(state: &ChainState, peers: Vec<PeerStatus>) -> Status {
 }
 
 impl Follower {
-    /// Call it inside the runtime. A replica also learns the height from which it serves reads.
-    pub fn start(client: Client, core: &CoreHandle, is_replica: bool) -> Self {
-        let serving_height = Arc::new(Mutex::new(None));
-        if is_replica {
-            tokio::spawn(update_serving_height(
-                client.clone(),
-                core.clone(),
-                serving_height.clone(),
-            ));
-        }
-        Self { client, runtime: Handle::current(), serving_height }
-    }
-
-    /// Publishes the progress of catch-up and submits its evidence, until the inbox is closed.
+    /// Publishes the progress of catch-up and submits its evidence, until it is stopped.
     pub fn run(self, core: &CoreHandle) {
-        while let Some(queued) = core.inbox.take_first(None) {
+        while let Some(events) = core.inbox.take_all(None) {
             let mut status = Status::clone(&core.get_status());
-            match queued.event {
-                Event::CaughtUp(_, state) => status = describe_ledger(&state, status.peers),
-                Event::Evidence(evidence) => {
-                    let client = self.client.clone();
-                    self.runtime.spawn(async move { client.submit_evidence(&evidence).await });
+            for queued in events {
+                match queued.event {
+                    Event::CaughtUp(_, state) => status = describe_ledger(&state, status.peers),
+                    Event::Evidence(evidence) => {
+                        let client = self.client.clone();
+                        self.runtime.spawn(async move { client.submit_evidence(&evidence).await });
+                    }
+                    Event::Requests(requests) => {
+                        self.api.notify_refused(requests, RefusalReason::NotReady)
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
-            let is_serving = !core.is_release_incompatible()
-                && self.serving_height.lock().is_some_and(|height| status.height >= height);
-            status.phase = if is_serving { Phase::Replica } else { Phase::Starting };
+            status.phase = self.serving_height.get_phase(core, status.height);
             core.publish_status(Arc::new(status));
         }
     }
 }
 
-/// A replica whose key is refused receives no revocation, so it serves nothing until it has caught up again.
-async fn update_serving_height(
-    client: Client,
-    core: CoreHandle,
-    serving_height: Arc<Mutex<Option<Height>>>,
-) {
-    let set_height = |height| {
-        *serving_height.lock() = height;
-        // Any event makes the thread publish its status.
-        core.request_fresh_head();
-    };
-    let mut refusals = core.is_key_refused.subscribe();
-    loop {
-        set_height(Some(read_latest_height(&client).await));
-        let _ = refusals.wait_for(|&is_refused| is_refused).await;
-        set_height(None);
-        tracing::error!(
-            "the validators refuse this replica's access token, so it serves no reads: its auditor \
+impl ServingHeight {
+    pub fn build_status(
+        &self,
+        core: &CoreHandle,
+        state: &ChainState,
+        committee: &Committee,
+    ) -> Status {
+        Status {
+            phase: self.get_phase(core, state.header.height),
+            ..build_follower_status(state, committee)
+        }
+    }
+
+    fn get_phase(&self, core: &CoreHandle, height: Height) -> Phase {
+        let is_serving =
+            !core.is_release_incompatible() && self.0.lock().is_some_and(|it| height >= it);
+        if is_serving { Phase::Replica } else { Phase::Starting }
+    }
+
+    /// A replica whose key is refused receives no revocation, so it serves nothing until it has caught up again.
+    pub async fn track_access(self, client: Client, core: CoreHandle) {
+        let set_height = |height| {
+            *self.0.lock() = height;
+            // Any event makes the thread publish its status.
+            core.request_fresh_head();
+        };
+        let mut refusals = core.is_key_refused.subscribe();
+        loop {
+            if self.0.lock().is_none() {
+                set_height(Some(read_latest_height(&client).await));
+            }
+            let _ = refusals.wait_for(|&is_refused| is_refused).await;
+            set_height(None);
+            tracing::error!(
+                "the validators refuse this replica's access token, so it serves no reads: its auditor \
              is suspended or removed, or its clock is wrong"
-        );
-        let _ = refusals.wait_for(|&is_refused| !is_refused).await;
+            );
+            let _ = refusals.wait_for(|&is_refused| !is_refused).await;
+        }
     }
 }
 
@@ -120,7 +133,7 @@ mod tests {
 
     use super::*;
     use crate::NodeConfig;
-    use crate::api::{Api, ApiContext};
+    use crate::api::ApiContext;
     use crate::common::clock::WallClock;
     use crate::common::membership::{OwnMembership, create_client};
     use crate::common::verification::VerificationPool;
@@ -155,7 +168,7 @@ mod tests {
         });
         let (append_jobs, log_pruners, checks) = Default::default();
         let ledger_thread = LedgerThread {
-            is_follower: true,
+            membership: api.get_context().membership.clone(),
             ledger,
             core: core.clone(),
             observer: Arc::new(api.clone()),
@@ -165,8 +178,9 @@ mod tests {
         };
         let (queue, jobs) = (Arc::new(LedgerQueue::default()), ledger_thread.append_jobs.clone());
         let client = create_client(Consortium::new(fixture.genesis.clone()), key).unwrap();
-        let serving_height = Arc::new(Some(Height(1)).into());
-        let follower = Follower { client, runtime: Handle::current(), serving_height };
+        let serving_height = ServingHeight(Arc::new(Some(Height(1)).into()));
+        let follower =
+            Follower { api: api.clone(), client, runtime: Handle::current(), serving_height };
         let (thread_queue, thread_jobs) = (queue.clone(), jobs.clone());
         let (thread_api, thread_core) = (api.clone(), core.clone());
         let ledger_thread = thread::spawn(move || ledger_thread.run(&thread_queue));

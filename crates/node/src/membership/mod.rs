@@ -1,14 +1,14 @@
 //! A validator's relation to the validator set (G4, G5).
 //!
-//! One instance serves one set. It votes if its key is in the newest known set and its ledger has
-//! reached that set. Otherwise it is a *follower*: it has no core, and downloads certified blocks
-//! through the API of the validators. A read replica is a follower with an auditor's key.
+//! It votes if its key is in the newest known set and its ledger has reached that set. Otherwise it is a
+//! *follower*: it has no core, and downloads certified blocks through the API of the validators. A read
+//! replica is a follower with an auditor's key.
 //!
 //! | Event | Reaction |
 //! |---|---|
-//! | The ledger commits a seal that changes the set | After a delay, a new instance starts |
-//! | A silent peer, or one that dials, proves a later set | A new instance starts with that set, once the ledger has the seal or the core lacks its data |
-//! | A follower's ledger reaches a set that has its key | A new instance starts, and votes |
+//! | The ledger commits a seal that changes the set | It enters that set |
+//! | A silent peer, or one that dials, proves a later set | It enters that set, once the ledger has the seal or the core lacks its data |
+//! | A follower's ledger reaches a set that has its key | It starts a core |
 //! | The registry awaits this validator's Match | If it could vote, it re-reads its ledger and submits the Match |
 
 pub mod damage_reporter;
@@ -20,54 +20,50 @@ mod voting_preconditions;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Message};
-use kiravale_network::Channel;
+use kiravale_consensus::{Event, Message, Phase};
 use kiravale_types::{Committee, ValidatorIndex};
 use tokio::time::sleep;
 
-pub(crate) use self::follower::{Follower, build_follower_status};
+pub(crate) use self::follower::{Follower, ServingHeight, build_follower_status};
 pub(crate) use self::ledger_match::submit_matches;
 use crate::api::Api;
 use crate::common::core_handle::CoreHandle;
 use crate::peers::discovery::SetDiscovery;
 
-/// How long an instance outlives its seal. Peers receive the certificate meanwhile, and clients
-/// their outcomes.
-const RETIREMENT_DELAY: Duration = Duration::from_millis(250);
+/// How long a voting core may fetch the data of a proven seal. Dropping it costs its uncommitted batches.
+const SEAL_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Decides when an instance must be replaced.
+/// Decides when the validator must change its set, its key or its role.
 pub(crate) struct SetWatcher {
-    /// It starts from the set of the instance.
+    /// It starts from the current set.
     pub discovery: SetDiscovery,
     pub api: Api,
     pub core: CoreHandle,
-    /// The index of the instance, unless it is a follower.
+    /// The index of the validator, unless it is a follower.
     pub voting_index: Option<ValidatorIndex>,
     /// For a follower, whether it will vote once its ledger reaches `committee`.
     pub is_waiting_to_vote: bool,
 }
 
 impl SetWatcher {
-    /// Returns, once the instance must be replaced, the newest known set.
+    /// Returns, once a change is due, the newest known set.
     pub async fn wait_for_change(self) -> Arc<Committee> {
-        let retirement = async {
-            self.api.wait_for_next_set().await;
-            sleep(RETIREMENT_DELAY).await;
-        };
-        // Peers in another set refuse this one's links, and so seem silent.
+        // The core takes no message of a later set, so the peers in that set seem silent.
         let is_silent = |peer: ValidatorIndex| {
-            let transport = self.api.get_context().transport.as_ref();
+            let transport =
+                self.api.get_context().transport.as_ref().filter(|_| self.voting_index.is_some());
+            let member = self.discovery.committee.get_validators()[peer.as_usize()].id;
             self.core.get_status().peers.get(peer.as_usize()).is_none_or(|peer| !peer.is_alive)
-                // A connected peer is in this set, and further handshakes would add to a congestion.
-                && !transport.is_some_and(|it| it.get_connected_peers(Channel::Control, &self.discovery.committee).contains(peer))
+                // A link that delivers nothing may be congested, and handshakes would add to that.
+                && !transport.is_some_and(|it| it.is_control_idle(member))
         };
         let discovery = async {
             self.discovery.wait_for_change(is_silent).await;
             self.offer_seal().await;
         };
         tokio::select! {
-            () = retirement => {}
+            () = self.api.wait_for_next_set() => {}
             () = discovery => {}
             () = self.wait_for_follower_change(), if self.voting_index.is_none() => {}
         }
@@ -83,6 +79,9 @@ impl SetWatcher {
         while self.core.get_status().missing_height < Some(seal.head.header.height) {
             self.core.push_event(Event::Message(own_index, Message::Head(seal.head.clone())));
             sleep(STATUS_CHECK_INTERVAL).await;
+        }
+        if changes.len() == 1 && self.core.get_status().phase == Phase::Voting {
+            sleep(SEAL_FETCH_TIMEOUT).await;
         }
     }
 

@@ -29,7 +29,7 @@ pub(super) async fn check_voting_preconditions(
         "the approved vrf_key of member {:?} is not derived from its validator key",
         member.validator.name
     );
-    // The instance already listens on a configured address, and on that of a member of its set.
+    // The validator already listens on a configured address, and on that of a member of its set.
     if let (None, Some(addresses)) = (member.index, &member.validator.addresses) {
         // Both stay bound until the end of the loop, because they may conflict with each other.
         let mut listeners = Vec::new();

@@ -29,20 +29,20 @@ use crate::membership::damage_reporter::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
 
-/// The state that the endpoints read. It outlives the validator's instances.
+/// The state that the endpoints read. It outlives disk failures.
 #[derive(Clone)]
 pub(crate) struct Monitor {
     data_directory: Arc<PathBuf>,
     pub damage_reporter: Arc<DamageReporter>,
     /// `None` while the validator recovers from its files.
     api: Arc<Mutex<Option<Api>>>,
-    /// The threads of that instance.
+    /// The threads behind `api`.
     pub probes: Arc<ProgressProbes>,
-    /// The attempts to start an instance that have failed since one last started.
+    /// The attempts to recover from the files that have failed in a row.
     pub failed_recovery_count: Arc<AtomicU32>,
 }
 
-/// Keeps an instance visible to the monitor.
+/// Keeps the API and the threads visible to the monitor.
 pub(crate) struct Attachment(Monitor);
 
 /// The thread that serves the endpoints. Dropping it closes the listener.
@@ -62,7 +62,7 @@ impl Monitor {
         }
     }
 
-    pub fn attach_instance(&self, api: Api) -> Attachment {
+    pub fn attach_api(&self, api: Api) -> Attachment {
         *self.api.lock() = Some(api);
         Attachment(self.clone())
     }

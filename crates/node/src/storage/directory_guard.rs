@@ -117,7 +117,8 @@ impl DirectoryGuard {
         Ok(initial_write < last_write && last_write < Some(self.started_at))
     }
 
-    fn bind_directories(&self, disk: &Disk) -> io::Result<()> {
+    /// Also binds `disk` to the state directories that were created since the last call.
+    pub fn bind_directories(&self, disk: &Disk) -> io::Result<()> {
         let mut directories = self.directories.lock();
         let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
         for (path, kind) in [

@@ -12,6 +12,7 @@ use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest};
 use tokio::sync::oneshot;
 
 use crate::common::core_handle::CoreHandle;
+use crate::common::membership::MembershipReceiver;
 use crate::common::metrics::{Stage, StageMetrics};
 use crate::common::queue::WorkQueue;
 
@@ -49,6 +50,9 @@ pub enum LedgerCommand {
     Check {
         reread_number: u64,
     },
+    /// Syncs the ledger, stores a validator set and the one that a seal at the head starts, and replies
+    /// with the newest.
+    AdoptCommittee(Arc<Committee>, oneshot::Sender<Arc<Committee>>),
     /// Deletes old vote log files once the earlier commits are durable.
     PruneLog(Pruning),
 }
@@ -77,13 +81,17 @@ pub struct LedgerThread {
     pub log_pruners: Arc<WorkQueue<Pruning>>,
     /// The `reread_number` of each requested check.
     pub checks: Arc<WorkQueue<u64>>,
-    pub is_follower: bool,
+    pub membership: MembershipReceiver,
 }
 
 impl LedgerThread {
     /// Performs the commands of `queue` in order until it is closed.
     pub fn run(self, queue: &LedgerQueue) -> io::Result<()> {
-        match self.perform_commands(queue) {
+        let result = self.perform_commands(queue);
+        // Dropping the remaining commands ends the waits for their replies.
+        queue.close();
+        queue.clear_items();
+        match result {
             // The thread `ledger-append` has failed, and reports the cause.
             Err(error) if error.get_ref().is_some_and(|it| it.is::<mpsc::RecvError>()) => Ok(()),
             result => result,
@@ -146,6 +154,9 @@ impl LedgerThread {
                     self.observer.notify_state(self.ledger.get_chain_state());
                 }
             }
+            LedgerCommand::AdoptCommittee(committee, reply) => {
+                _ = reply.send(self.adopt_committee(committee)?)
+            }
             LedgerCommand::Discard(hashes) => self.ledger.discard_blocks(&hashes),
             LedgerCommand::Check { reread_number } => {
                 let checks = self.checks.clone();
@@ -159,10 +170,23 @@ impl LedgerThread {
         Ok(())
     }
 
+    fn adopt_committee(&mut self, committee: Arc<Committee>) -> io::Result<Arc<Committee>> {
+        self.wait_for_appends()?;
+        // No start replays the vote log of an earlier set, and a follower has synced no import (D1).
+        self.ledger.get_syncer().sync()?;
+        self.ledger.adopt_committee(committee)?;
+        if let Some(next_set) = self.ledger.find_next_set()? {
+            self.ledger.adopt_committee(next_set)?;
+        }
+        let committee = self.ledger.get_committee().clone();
+        publish_registry(&*self.observer, self.ledger.get_chain_state(), Some(committee.clone()));
+        Ok(committee)
+    }
+
     fn report_imports(&self) -> io::Result<()> {
         // The vote log holds no copy of these blocks, and later votes will vouch for them (D1).
         // A follower has no votes, and each sync stores a certificate permanently.
-        if !self.is_follower {
+        if self.membership.borrow().is_voter {
             self.ledger.get_syncer().sync()?;
         }
         let head = self.ledger.get_head().expect("an import has set the head");

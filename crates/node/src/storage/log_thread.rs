@@ -39,7 +39,7 @@ pub struct LogQueue {
     renewal_waiters: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
-/// Performs the commands of `queue` until it is closed. After an error it reports no further sync.
+/// Performs the commands of `queue` until it is stopped. After an error it reports no further sync.
 pub fn run_log_thread(
     mut log: VoteLog,
     queue: Arc<LogQueue>,
@@ -112,10 +112,6 @@ impl LogQueue {
     /// Returns `true` once for each file that has become large, and for each renewal.
     pub fn take_rotation_request(&self) -> bool {
         self.is_rotation_due.swap(false, Ordering::Relaxed)
-    }
-
-    pub fn close(&self) {
-        self.commands.close();
     }
 }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
@@ -21,7 +22,7 @@ use crate::common::process_limits::lower_thread_priority;
 use crate::common::queue::WorkQueue;
 use crate::storage::identity_files::IdentityFiles;
 use crate::storage::log_thread::LogQueue;
-use crate::sync::catch_up::RepairClient;
+use crate::sync::catch_up::{RepairClient, RepairSource};
 
 /// The time between two looks for failed reads and changed files.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,11 +40,9 @@ pub struct IntegrityContext {
     pub trade_index: Arc<TradeIndex>,
     /// Locked while they are rewritten.
     pub identity_files: Mutex<IdentityFiles>,
-    /// `None` without a vote.
-    pub log_queue: Option<Arc<LogQueue>>,
-    pub validator_count: usize,
+    pub log_queue: Arc<LogQueue>,
     pub core: CoreHandle,
-    pub repair_client: RepairClient,
+    pub repair_source: RepairSource,
     pub runtime: tokio::runtime::Handle,
     pub scrub_bytes_per_s: f64,
     /// The `reread_number` of each requested check. Closing it stops both threads.
@@ -100,18 +99,22 @@ impl IntegrityContext {
     /// Answers each `CheckLedger`. One check answers all the requests that precede its start.
     pub fn run_check_thread(&self) -> io::Result<()> {
         lower_thread_priority();
-        let mut last_reread = None;
+        let (mut last_reread, mut generation) = (None, 0);
         while let Some(numbers) = self.checks.take_all(None) {
             let Some(&number) = numbers.last() else { continue };
+            // Each core numbers its re-reads from the start.
+            if std::mem::replace(&mut generation, self.core.get_generation()) != generation {
+                last_reread = None;
+            }
             self.state.is_check_running.store(true, Ordering::Relaxed);
-            let result = self.extend_reread(number, last_reread.take());
+            let result = self.extend_reread(generation, number, last_reread.take());
             self.state.is_check_running.store(false, Ordering::Relaxed);
             match result {
                 Ok(Some(reread)) => {
                     let CheckReport { height, head, .. } = last_reread.insert(reread).report;
-                    self.core.push_event(Event::LedgerChecked { height, head });
+                    self.core.push_result(generation, Event::LedgerChecked { height, head });
                 }
-                Ok(None) => self.core.push_event(Event::LedgerCheckFailed),
+                Ok(None) => self.core.push_result(generation, Event::LedgerCheckFailed),
                 Err(error) => return self.convert_failure(error),
             }
         }
@@ -150,6 +153,7 @@ impl IntegrityContext {
     /// Extends `last` to the head or, unless it has `number` and is recent, reads everything.
     fn extend_reread(
         &self,
+        generation: u64,
         number: u64,
         last: Option<Reread>,
     ) -> Result<Option<Reread>, ScanError> {
@@ -161,14 +165,15 @@ impl IntegrityContext {
             return Ok(report.map(|report| Reread { report, ..last }));
         }
         let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
-        self.check_vote_log()?;
+        self.check_vote_log(generation)?;
         let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
         if last.is_none_or(|last| last.number != number) {
             tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
         }
         // A seal needs a recent Match of all validators at once, so their repeated re-reads may
         // together take only half of the time.
-        let expires_at = Instant::now() + 2 * self.validator_count as u32 * duration;
+        let expires_at =
+            Instant::now() + 2 * self.reader.get_committee().get_size() as u32 * duration;
         Ok(Some(Reread { number, report, expires_at }))
     }
 
@@ -181,9 +186,12 @@ impl IntegrityContext {
     }
 
     /// Returns once the device holds the vote log, which is rewritten from memory if need be.
-    fn check_vote_log(&self) -> io::Result<()> {
-        let Some(queue) = &self.log_queue else { return Ok(()) };
-        match self.wait_for(queue.create_checker())??.check_files()? {
+    fn check_vote_log(&self, generation: u64) -> io::Result<()> {
+        let queue = &self.log_queue;
+        let Some(checker) = self.wait_for_log(generation, queue.create_checker())? else {
+            return Ok(());
+        };
+        match checker.check_files()? {
             LogCheck::Intact => return Ok(()),
             LogCheck::Inconclusive => {}
             LogCheck::Damaged(reason) => {
@@ -193,7 +201,22 @@ impl IntegrityContext {
                     .record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
             }
         }
-        self.wait_for(queue.renew_files())?
+        self.wait_for_log(generation, queue.renew_files()).map(drop)
+    }
+
+    /// Returns `None` once the core of `generation` has been dropped, which closes its vote log.
+    fn wait_for_log<T>(
+        &self,
+        generation: u64,
+        task: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<Option<T>> {
+        let mut task = std::pin::pin!(task);
+        self.wait_for(std::future::poll_fn(|context| {
+            match self.core.get_generation() == generation {
+                true => task.as_mut().poll(context).map_ok(Some),
+                false => Poll::Ready(Ok(None)),
+            }
+        }))?
     }
 
     /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.
@@ -261,13 +284,11 @@ impl CheckHandler for Repairer<'_> {
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
-        let client = &self.context.repair_client;
-        self.fetch_with_retries(damage, || client.fetch_range(damage.offsets.clone()))
+        self.fetch_with_retries(damage, async |it| it.fetch_range(damage.offsets.clone()).await)
     }
 
     fn fetch_header(&mut self, damage: &Damage) -> Result<Arc<VerifiedHeader>, ScanError> {
-        let client = &self.context.repair_client;
-        self.fetch_with_retries(damage, || client.fetch_header(damage.offsets.clone()))
+        self.fetch_with_retries(damage, async |it| it.fetch_header(damage.offsets.clone()).await)
     }
 }
 
@@ -276,7 +297,7 @@ impl Repairer<'_> {
     fn fetch_with_retries<T>(
         &mut self,
         damage: &Damage,
-        fetch: impl AsyncFn() -> Option<T>,
+        fetch: impl AsyncFn(RepairClient) -> Option<T>,
     ) -> Result<T, ScanError> {
         let (context, Damage { offsets, positions, corruption, .. }) = (self.context, damage);
         if damage.is_placeholder {
@@ -289,7 +310,7 @@ impl Repairer<'_> {
             self.report.get_or_insert_with(|| context.open_report(positions));
         }
         loop {
-            match context.wait_for(fetch())? {
+            match context.wait_for(context.repair_source.run_attempt(&fetch))? {
                 Some(range) => return Ok(range),
                 None => context.sleep_until(Instant::now() + REPAIR_RETRY_INTERVAL)?,
             }

@@ -2,6 +2,11 @@
 
 #[cfg(feature = "fault-injection")]
 mod faults;
-pub mod instance;
+pub mod listeners;
 pub mod node;
 pub mod process;
+mod resources;
+mod runtime;
+mod services;
+mod set_tasks;
+mod worker;

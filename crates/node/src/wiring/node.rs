@@ -1,5 +1,5 @@
-//! A validator that restarts itself from its disk after a disk failure, and at each change of the
-//! validator set.
+//! The supervisor, which moves a validator to each validator set, and restarts it from its disk after
+//! a disk failure.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,10 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::{Disk, PlannedReopening, find_os_error, store_committee};
+use kiravale_ledger::{Disk, PlannedReopening, find_os_error};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
+use super::runtime::{NodeRuntime, StorageKeyChange};
+use super::worker::FailureHandler;
 use crate::DataDirectory;
 use crate::common::clock::WallClock;
 #[cfg(feature = "fault-injection")]
@@ -21,7 +23,6 @@ use crate::common::faults::FaultSettings;
 use crate::common::process_limits::get_open_file_limit;
 use crate::membership::damage_reporter::DamageReporter;
 use crate::monitoring::{Monitor, MonitoringServer};
-use crate::wiring::instance::{Environment, Instance};
 
 /// The time between a disk failure and each attempt to recover from it.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,11 +42,24 @@ pub struct Node {
     faults: tokio::sync::watch::Sender<FaultSettings>,
 }
 
+/// What outlives a [`NodeRuntime`].
+pub(super) struct Environment {
+    pub directory: DataDirectory,
+    pub disk: Disk,
+    pub clock: Arc<WallClock>,
+    pub monitor: Monitor,
+    /// Called when a thread fails. The validator has then stopped voting.
+    pub report_failure: FailureHandler,
+    /// Leads to [`NodeRuntime::enter_set`].
+    pub request_set_change: Arc<dyn Fn(Arc<Committee>) + Send + Sync>,
+    #[cfg(feature = "fault-injection")]
+    pub faults: tokio::sync::watch::Receiver<FaultSettings>,
+}
+
 enum Command {
     Stop,
     Recover,
-    /// Start a new instance that knows this validator set.
-    Replace(Arc<Committee>),
+    EnterSet(Arc<Committee>),
 }
 
 impl Node {
@@ -78,9 +92,9 @@ impl Node {
             monitor,
             disk,
             clock,
-            request_replacement: {
+            request_set_change: {
                 let commands = commands.clone();
-                Arc::new(move |committee| drop(commands.send(Command::Replace(committee))))
+                Arc::new(move |committee| drop(commands.send(Command::EnterSet(committee))))
             },
             report_failure: Arc::new(move |error| {
                 if let Some(reason) = error.chain().find_map(PlannedReopening::find_cause) {
@@ -98,10 +112,10 @@ impl Node {
         node.set_faults(FaultSettings::read_file(data_directory)?);
 
         let (result_sender, result_receiver) = mpsc::channel();
-        let start_and_supervise = move || match start_instance(&environment) {
-            Ok(instance) => {
+        let start_and_supervise = move || match start_runtime(&environment) {
+            Ok(runtime) => {
                 let _ = result_sender.send(Ok(()));
-                supervise_instances(instance, &environment, &command_receiver);
+                supervise_runtime(runtime, &environment, &command_receiver);
             }
             Err(error) => drop(result_sender.send(Err(error))),
         };
@@ -151,39 +165,41 @@ fn describe_failure(error: &anyhow::Error) -> String {
     }
 }
 
-fn start_instance(environment: &Environment) -> Result<Instance> {
+fn start_runtime(environment: &Environment) -> Result<NodeRuntime> {
     environment.directory.guard.guard_recovery(&environment.disk, || {
         environment.directory.lock_subdirectories()?;
-        let instance = Instance::start(environment)?;
+        let runtime = NodeRuntime::start(environment)?;
         // It has created the missing ones.
         environment.directory.lock_subdirectories()?;
-        Ok(instance)
+        Ok(runtime)
     })
 }
 
-/// Replaces each failed or retired instance with a new one, until [`Command::Stop`]. Nothing in memory
-/// survives a failure, because the state of the files after it is unknown (D1).
-fn supervise_instances(
-    mut instance: Instance,
+/// Performs `commands` until [`Command::Stop`]. Nothing in memory survives a failure, because the state
+/// of the files after it is unknown (D1).
+fn supervise_runtime(
+    mut runtime: NodeRuntime,
     environment: &Environment,
     commands: &mpsc::Receiver<Command>,
 ) {
-    while let Ok(command @ (Command::Recover | Command::Replace(_))) = commands.recv() {
-        drop(instance);
+    while let Ok(command @ (Command::Recover | Command::EnterSet(_))) = commands.recv() {
         let mut delay = RECOVERY_INTERVAL;
-        if let Command::Replace(committee) = command {
-            let path = environment.directory.path.join(DataDirectory::LEDGER_DIRECTORY);
-            match store_committee(&environment.disk, &path, committee) {
-                Ok(()) => delay = Duration::ZERO,
-                Err(error) => tracing::error!(%error, "cannot store the validator-set changes"),
+        if let Command::EnterSet(committee) = command {
+            match runtime.enter_set(environment, committee) {
+                Ok(()) => continue,
+                Err(error) if error.is::<StorageKeyChange>() => delay = Duration::ZERO,
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "cannot enter the validator set")
+                }
             }
         }
-        instance = loop {
+        drop(runtime);
+        runtime = loop {
             if is_stopped_within(commands, std::mem::replace(&mut delay, RECOVERY_INTERVAL)) {
                 return;
             }
-            match start_instance(environment) {
-                Ok(instance) => break instance,
+            match start_runtime(environment) {
+                Ok(runtime) => break runtime,
                 Err(error) => tracing::error!(error = format!("{error:#}"), "recovery failed"),
             }
             environment.monitor.failed_recovery_count.fetch_add(1, Ordering::Relaxed);
@@ -192,12 +208,12 @@ fn supervise_instances(
     }
 }
 
-/// Waits for [`Command::Stop`], and discards the further commands of the instance that has ended.
+/// Waits for [`Command::Stop`], and discards the further commands of the runtime that has ended.
 fn is_stopped_within(commands: &mpsc::Receiver<Command>, timeout: Duration) -> bool {
     let deadline = Instant::now() + timeout;
     loop {
         match commands.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
-            Ok(Command::Recover | Command::Replace(_)) => {}
+            Ok(Command::Recover | Command::EnterSet(_)) => {}
             Ok(Command::Stop) | Err(RecvTimeoutError::Disconnected) => return true,
             Err(RecvTimeoutError::Timeout) => return false,
         }

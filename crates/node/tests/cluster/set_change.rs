@@ -4,13 +4,13 @@ use std::fs;
 use std::sync::Arc;
 
 use kiravale_client::{Client, ClientConfig, Consortium};
-use kiravale_consensus::{Message, Phase, Record, StateRecord, decode_log};
+use kiravale_consensus::{Message, Record, StateRecord, decode_log};
 use kiravale_ledger::{Disk, Recovery, StorageKey, VoteLog};
 use kiravale_node::{DataDirectory, FaultSettings, NodeConfig};
-use kiravale_types::VoteKind;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{Addresses, GovernanceAction, GovernanceEntry};
 use kiravale_types::key_file::write_key_file;
+use kiravale_types::{ValidatorSetHistory, VoteKind};
 
 use crate::fixture::Cluster;
 
@@ -24,13 +24,14 @@ fn commits_a_seal_that_no_peer_serves() {
     let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
     cluster.submit_records(4, 512);
     cluster.stop_node(ABSENT);
-    // Without its key file a validator starts no instance of the new set, which would clear its log.
+    // Without its key file a validator does not enter the new set, which would clear its log.
     let key_paths = VOTERS.map(|index| cluster.get_path(index).join(DataDirectory::KEY_FILE));
     key_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     change_validator_set(&cluster);
     cluster.wait_until(|| {
-        let get_phase = |index| cluster.get_node(index).get_status().map(|status| status.phase);
-        get_phase(WITNESS) == Some(Phase::Starting) && VOTERS.map(get_phase) == [None; 2]
+        let log_path = cluster.get_path(WITNESS).join(DataDirectory::VOTE_LOG_DIRECTORY);
+        log_path.join(ValidatorSetHistory::FILE_NAME).exists()
+            && VOTERS.iter().all(|&index| cluster.get_node(index).get_status().is_none())
     });
     let corrupting = FaultSettings { corrupt_catch_up_percent: 100.0, ..FaultSettings::default() };
     cluster.get_node(WITNESS).set_faults(corrupting);

@@ -120,6 +120,9 @@ impl FairQueue {
     }
 
     fn push_job(&mut self, source_index: usize, job: Job, cost: usize) {
+        if self.sources.len() <= source_index {
+            self.sources.resize_with(source_index + 1, Source::default);
+        }
         let source = &mut self.sources[source_index];
         source.served_cost = source.served_cost.max(self.current_cost);
         source.jobs.push_back(QueuedJob { job, cost, queued_at: Instant::now() });

@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use kiravale_consensus::Event;
-use kiravale_types::{Batch, Committee, Request, RequestError, SignatureBatch};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use kiravale_types::{Batch, Committee, Digest, Request, RequestError, SignatureBatch};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use self::job_queue::{Job, JobQueue, estimate_cost};
 use crate::common::core_handle::CoreHandle;
@@ -37,7 +37,9 @@ pub struct VerificationPool(Arc<Shared>);
 type Completion = Box<dyn FnOnce() + Send>;
 
 struct Shared {
-    committee: Arc<Committee>,
+    ledger_id: Digest,
+    /// Locked for the whole of each round.
+    committee: RwLock<Arc<Committee>>,
     core: CoreHandle,
     state: Mutex<State>,
     primary_signal: Condvar,
@@ -69,7 +71,8 @@ impl VerificationPool {
         let state =
             State { jobs, next_admission_sequence: 0, is_accumulating: false, is_closed: false };
         Self(Arc::new(Shared {
-            committee,
+            ledger_id: *committee.get_ledger_id(),
+            committee: committee.into(),
             core,
             state: Mutex::new(state),
             primary_signal: Condvar::new(),
@@ -77,6 +80,11 @@ impl VerificationPool {
             admission_backlog: AtomicUsize::new(0),
             reorder_buffer: Mutex::default(),
         }))
+    }
+
+    /// Replaces the keys of the batches' owners. On return, no result under the old keys is outstanding.
+    pub fn set_committee(&self, committee: Arc<Committee>) {
+        *self.0.committee.write() = committee;
     }
 
     /// Verifies `requests` like [`Request::verify`], then passes them and one result for each to
@@ -180,14 +188,15 @@ impl Shared {
     }
 
     fn run_round(&self, jobs: Vec<Job>) {
+        let committee = self.committee.read();
         let mut signatures = SignatureBatch::default();
-        let is_all_valid =
-            jobs.iter().all(|job| self.queue_job(job, &mut signatures)) && signatures.verify_all();
+        let is_all_valid = jobs.iter().all(|job| self.queue_job(job, &committee, &mut signatures))
+            && signatures.verify_all();
         let is_urgent = jobs.iter().any(|job| matches!(job, Job::Batch { is_urgent: true, .. }));
         for job in jobs {
             let is_valid = is_all_valid || {
                 let mut signatures = SignatureBatch::default();
-                self.queue_job(&job, &mut signatures) && signatures.verify_all()
+                self.queue_job(&job, &committee, &mut signatures) && signatures.verify_all()
             };
             self.complete_job(job, is_valid);
         }
@@ -197,10 +206,10 @@ impl Shared {
     }
 
     /// Adds the job's signatures, and returns whether everything else in it is valid.
-    fn queue_job(&self, job: &Job, signatures: &mut SignatureBatch) -> bool {
-        let ledger_id = self.committee.get_ledger_id();
+    fn queue_job(&self, job: &Job, committee: &Committee, signatures: &mut SignatureBatch) -> bool {
+        let ledger_id = &self.ledger_id;
         match job {
-            Job::Batch { batch, .. } => batch.queue_verification(&self.committee, signatures),
+            Job::Batch { batch, .. } => batch.queue_verification(committee, signatures),
             Job::Admission { requests, .. } => requests
                 .iter()
                 .all(|request| request.queue_verification(ledger_id, signatures).is_ok()),
@@ -213,7 +222,7 @@ impl Shared {
                 self.core.push_event(Event::BatchVerified { id: *batch.get_id(), is_valid });
             }
             Job::Admission { sequence, requests, callback } => {
-                let ledger_id = self.committee.get_ledger_id();
+                let ledger_id = &self.ledger_id;
                 let verify =
                     |request: &Request| if is_valid { Ok(()) } else { request.verify(ledger_id) };
                 let results = requests.iter().map(verify).collect();

@@ -18,7 +18,7 @@ use crate::DataDirectory;
 use crate::membership::damage_reporter::DamageHistory;
 use crate::storage::data_directory::{UNMOVED_KEY_ADVICE, read_next_key};
 use crate::storage::volumes::{list_state_directories, measure_disk_spaces};
-use crate::wiring::instance::bind_listeners;
+use crate::wiring::listeners::bind_listeners;
 
 const DAMAGE_WARNING_HOURS: u64 = 30 * 24;
 const MIN_OPEN_FILE_COUNT: u64 = 16_384;

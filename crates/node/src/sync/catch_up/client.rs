@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 
 use super::chunk::RecentHead;
@@ -17,7 +17,7 @@ use super::download::{DownloadError, download_range};
 use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::progress::{ProgressMeter, Sample};
 use super::requests::{PendingRequest, RangeOffer, Requester};
-use super::{CHUNK_BYTES, CatchUpContext, RANGE_BYTES};
+use super::{CHUNK_BYTES, CatchUpContext, CatchUpGoal, RANGE_BYTES};
 use crate::storage::ledger_thread::LedgerCommand;
 
 /// The most ranges behind the one that is imported next. The three cover the chunks in flight, and
@@ -35,8 +35,9 @@ const MAX_SHORT_GAP_BLOCK_COUNT: u64 = 32;
 const MIN_LOGGED_BYTES: u64 = 8 << 20;
 
 pub(super) struct Client {
-    context: CatchUpContext,
-    requester: Arc<Requester>,
+    pub context: CatchUpContext,
+    pub goal: watch::Receiver<CatchUpGoal>,
+    pub requester: Arc<Requester>,
 }
 
 /// The end of a block in the block stream.
@@ -59,15 +60,9 @@ struct Download {
 }
 
 impl Client {
-    pub fn new(context: CatchUpContext, requester: Arc<Requester>) -> Self {
-        Self { context, requester }
-    }
-
     /// Runs one session at a time. A repeated action only updates the goal of the current one.
     pub async fn run(mut self) {
-        while self.context.goal.changed().await.is_ok()
-            && !self.context.core.has_inapplicable_block()
-        {
+        while self.goal.changed().await.is_ok() && !self.context.core.has_inapplicable_block() {
             let (started_at, start) = (Instant::now(), self.get_ledger_end());
             self.run_session().await;
             self.context.core.publish_catch_up(None);
@@ -104,7 +99,7 @@ impl Client {
         // After a full range the sources have more, even if the target is out of date.
         // So they have after a tail, whose blocks are useless without the next certificate.
         let mut has_more = self.get_staged_end().is_some();
-        while has_more || start.height < self.context.goal.borrow().target_height {
+        while has_more || start.height < self.goal.borrow().target_height {
             let Ok(slot) = downloads.reserve().await else { return };
             start = start.max(self.get_ledger_end());
             let offer = match self.fetch_first_offer(start, &mut exhausted).await {
@@ -134,7 +129,7 @@ impl Client {
             };
             let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
             let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
-            let goal = self.context.goal.clone();
+            let goal = self.goal.clone();
             let get_sources = move || match goal.borrow().sources.as_slice() {
                 [] => sources.clone(),
                 current_sources => current_sources.to_vec(),
@@ -156,14 +151,13 @@ impl Client {
                 // An outage can exclude honest sources, and a faulty one can keep the session open.
                 self.requester.lock_selector().start_session();
             }
-            let (sources, target_height) =
-                (self.get_sources(), self.context.goal.borrow().target_height);
+            let (sources, target_height) = (self.get_sources(), self.goal.borrow().target_height);
             let delay =
                 self.requester.lock_selector().get_hedge_delay(&sources, HEADER_HEDGE_FACTOR);
             if (1..=MAX_SHORT_GAP_BLOCK_COUNT)
                 .contains(&target_height.0.saturating_sub(start.height.0))
             {
-                let fan_out = self.context.committee.get_fault_limit();
+                let fan_out = self.requester.committee.get_fault_limit();
                 return HedgePolicy { sources, delay: delay / 2, fan_out };
             }
             HedgePolicy { sources, delay, fan_out: 1 }
@@ -217,7 +211,8 @@ impl Client {
             .filter(|&&source| source != offer.source)
             .map(|&source| self.fetch_offer(source, &offer))
             .collect();
-        let others = requests.filter_map(ready).take(self.context.committee.get_weak_quorum() - 1);
+        let others =
+            requests.filter_map(ready).take(self.requester.committee.get_weak_quorum() - 1);
         let others = others.take_until(wait_until_overdue(&self.requester, sources));
         let others: Vec<_> = others.collect().await;
         let get_cost = |offer: &RangeOffer| {
@@ -261,7 +256,7 @@ impl Client {
     }
 
     fn get_sources(&self) -> Vec<ValidatorIndex> {
-        let mut sources = self.context.goal.borrow().sources.clone();
+        let mut sources = self.goal.borrow().sources.clone();
         let selector = self.requester.lock_selector();
         sources.retain(|&source| !selector.is_excluded(source));
         sources

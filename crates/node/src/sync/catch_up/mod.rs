@@ -28,8 +28,7 @@ use kiravale_ledger::{LedgerReader, RangeHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{
-    CertifiedHead, Committee, DecodeError, Digest, Header, Height, Position, SecretKey,
-    ValidatorIndex,
+    CertifiedHead, DecodeError, Digest, Header, Height, MemberId, Position, ValidatorIndex,
 };
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -37,13 +36,14 @@ use tokio::sync::watch;
 use self::chunk::EncodedChunk;
 use self::client::Client;
 pub use self::height_polling::poll_heights;
-pub use self::repair::RepairClient;
+pub use self::repair::{RepairClient, RepairSource};
 use self::requests::Requester;
 pub use self::server::Responder;
 use self::server::Server;
 use crate::common::core_handle::CoreHandle;
 #[cfg(feature = "fault-injection")]
 use crate::common::faults::FaultSettings;
+use crate::common::membership::MembershipReceiver;
 use crate::storage::ledger_thread::LedgerQueue;
 
 /// The largest nominal length of a range. A server extends it to block and certificate boundaries. Headers
@@ -65,24 +65,24 @@ pub struct CatchUpGoal {
 }
 
 /// What the client and the server work with.
+#[derive(Clone)]
 pub struct CatchUpContext {
-    pub committee: Arc<Committee>,
-    pub key: SecretKey,
+    pub runtime: Handle,
+    pub membership: MembershipReceiver,
     pub core: CoreHandle,
     pub transport: Transport,
-    /// A follower has no peer connections, and sends its requests through the API.
-    pub follower_client: Option<kiravale_client::Client>,
     pub reader: LedgerReader,
     pub ledger_queue: Arc<LedgerQueue>,
-    pub goal: watch::Receiver<CatchUpGoal>,
     #[cfg(feature = "fault-injection")]
     pub faults: watch::Receiver<FaultSettings>,
 }
 
 /// Passes each frame of [`Channel::Bulk`] to the server or to the request that awaits it.
-pub struct BulkRouter {
+pub struct CatchUp {
+    context: CatchUpContext,
     server: Server,
-    requester: Arc<Requester>,
+    /// It belongs to one validator set, in which it names sources and verifies certificates.
+    requester: watch::Sender<Arc<Requester>>,
 }
 
 /// A frame. The transport's handshake carries the version of this format.
@@ -130,18 +130,26 @@ enum Response {
     Ancestors(Vec<Header>),
 }
 
-/// Spawns the client and the server on `runtime`.
-pub fn spawn_catch_up(runtime: &Handle, context: CatchUpContext) -> BulkRouter {
-    let _runtime_context = runtime.enter();
-    let server = Server::spawn(&context);
-    let requester = Arc::new(Requester::new(&context));
-    tokio::spawn(Client::new(context, requester.clone()).run());
-    BulkRouter { server, requester }
-}
+impl CatchUp {
+    pub fn new(context: CatchUpContext) -> Self {
+        let requester = watch::Sender::new(Arc::new(Requester::new(&context, None)));
+        Self { server: Server::new(&context), requester, context }
+    }
 
-impl BulkRouter {
-    pub fn get_repair_client(&self) -> RepairClient {
-        RepairClient(self.requester.clone())
+    /// Directs all requests to the current validator set, and returns the task that pursues `goal`.
+    /// A follower may have no links, and sends its requests through the API with `follower_client`.
+    pub fn start_downloads(
+        &self,
+        follower_client: Option<kiravale_client::Client>,
+        goal: watch::Receiver<CatchUpGoal>,
+    ) -> impl Future<Output = ()> + use<> {
+        let requester = Arc::new(Requester::new(&self.context, follower_client));
+        self.requester.send_replace(requester.clone());
+        Client { context: self.context.clone(), goal, requester }.run()
+    }
+
+    pub fn get_repair_source(&self) -> RepairSource {
+        RepairSource(self.requester.subscribe())
     }
 
     pub fn get_responder(&self) -> Arc<Responder> {
@@ -149,15 +157,21 @@ impl BulkRouter {
     }
 
     /// Fails the requests to `peer`, whose frames may have been lost.
-    pub fn fail_requests(&self, peer: ValidatorIndex) {
-        self.requester.fail_requests(peer);
+    pub fn fail_requests(&self, peer: MemberId) {
+        let requester = self.requester.borrow();
+        if let Some(peer) = requester.committee.find_member_index(peer) {
+            requester.fail_requests(peer);
+        }
     }
 
-    pub fn route_frame(&self, peer: ValidatorIndex, frame: &[u8]) -> Result<(), DecodeError> {
+    pub fn route_frame(&self, peer: MemberId, frame: &[u8]) -> Result<(), DecodeError> {
         match decode(frame)? {
             BulkMessage::Request(request) => self.server.queue_request(peer, request),
             BulkMessage::Response { request_id, response } => {
-                self.requester.deliver_response(peer, request_id, response);
+                let requester = self.requester.borrow();
+                if let Some(peer) = requester.committee.find_member_index(peer) {
+                    requester.deliver_response(peer, request_id, response);
+                }
             }
         }
         Ok(())

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_ledger::{VerifiedHeader, VerifiedRange};
 use kiravale_types::{Header, ValidatorIndex};
+use tokio::sync::watch;
 
 use super::download::download_range;
 use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
@@ -19,6 +20,24 @@ const MAX_ORDINARY_SKIPPED_COUNT: u64 = 1;
 /// Fetches ranges that the ledger should already hold.
 #[derive(Clone)]
 pub struct RepairClient(pub(super) Arc<Requester>);
+
+/// Yields the [`RepairClient`] of the current validator set.
+pub struct RepairSource(pub(super) watch::Receiver<Arc<Requester>>);
+
+impl RepairSource {
+    /// Returns the result of `fetch`, or `None` as soon as the set changes.
+    pub async fn run_attempt<T>(
+        &self,
+        fetch: impl AsyncFn(RepairClient) -> Option<T>,
+    ) -> Option<T> {
+        let mut requester = self.0.clone();
+        let client = RepairClient(requester.borrow_and_update().clone());
+        tokio::select! {
+            result = fetch(client) => result,
+            Ok(()) = requester.changed() => None,
+        }
+    }
+}
 
 impl RepairClient {
     /// Returns the blocks from the one that contains `offsets.start`, or `None` if this attempt

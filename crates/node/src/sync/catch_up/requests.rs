@@ -66,17 +66,18 @@ pub(super) struct PendingRequest<'a> {
 }
 
 impl Requester {
-    pub fn new(context: &CatchUpContext) -> Self {
+    pub fn new(context: &CatchUpContext, follower_client: Option<Client>) -> Self {
+        let committee = context.membership.borrow().committee.clone();
         Self {
-            committee: context.committee.clone(),
+            committee: committee.clone(),
             proven_hashes: ProvenHashes::default(),
             transport: context.transport.clone(),
-            follower_client: context.follower_client.clone(),
+            follower_client,
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
             highest_position: AtomicU64::default(),
-            selector: Mutex::new(SourceSelector::new(context.committee.get_weak_quorum())),
+            selector: Mutex::new(SourceSelector::new(committee.get_weak_quorum())),
             receivers: Mutex::default(),
             admission: tokio::sync::Mutex::default(),
             request_ended: Notify::new(),
@@ -245,7 +246,7 @@ impl Requester {
         let frame = encode_follower_request(request);
         let answer = client.select_validator(source).send_catch_up_request(frame).await;
         if client.get_consortium().get_set_number() != self.committee.get_number() {
-            // The instance is about to be replaced.
+            // This requester is about to be replaced.
             return std::future::pending().await;
         }
         decode(&answer.ok()?.ok()?).ok()

@@ -3,6 +3,7 @@
 //! Only a few reads run at once, and peers take turns. Reads have
 //! normal priority: on a saturated machine a lower one would starve the recovering validators.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,13 +12,16 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, Transport};
-use kiravale_types::{Digest, Height, MemberId, Position, SecretKey, ValidatorIndex};
+use kiravale_types::{Digest, Height, MemberId, Position};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
 use super::followers::FollowerLocks;
 use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
+use crate::common::membership::MembershipReceiver;
 
 /// A peer's further requests get [`Response::Unavailable`].
 const MAX_QUEUED_REQUEST_COUNT: usize = 2 * MAX_WINDOW;
@@ -25,17 +29,19 @@ const MAX_CONCURRENT_READ_COUNT: usize = 2;
 
 pub(super) struct Server {
     pub responder: Arc<Responder>,
-    transport: Transport,
-    /// By validator index, each request with its time of arrival.
-    request_queues: Vec<(MemberId, mpsc::Sender<(Request, Instant)>)>,
+    runtime: Handle,
+    /// A member gets its queue at its first request.
+    request_queues: Mutex<HashMap<MemberId, RequestQueue>>,
 }
+
+/// Each request has its time of arrival.
+type RequestQueue = mpsc::Sender<(Request, Instant)>;
 
 /// Answers requests from the stored ledger.
 pub struct Responder {
     transport: Transport,
     reader: LedgerReader,
-    ledger_id: Digest,
-    key: SecretKey,
+    membership: MembershipReceiver,
     read_permits: Semaphore,
     pub(super) follower_locks: FollowerLocks,
     #[cfg(feature = "fault-injection")]
@@ -43,34 +49,29 @@ pub struct Responder {
 }
 
 impl Server {
-    pub fn spawn(context: &CatchUpContext) -> Self {
+    pub fn new(context: &CatchUpContext) -> Self {
         let responder = Arc::new(Responder {
             transport: context.transport.clone(),
             reader: context.reader.clone(),
-            ledger_id: *context.committee.get_ledger_id(),
-            key: context.key.clone(),
+            membership: context.membership.clone(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             follower_locks: FollowerLocks::default(),
             #[cfg(feature = "fault-injection")]
             faults: context.faults.clone(),
         });
-        let request_queues = context.committee.get_validators().iter().map(|peer| {
-            let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
-            tokio::spawn(responder.clone().serve_peer(peer.id, receiver));
-            (peer.id, sender)
-        });
-        Self {
-            transport: context.transport.clone(),
-            request_queues: request_queues.collect(),
-            responder,
-        }
+        Self { responder, runtime: context.runtime.clone(), request_queues: Mutex::default() }
     }
 
-    pub fn queue_request(&self, peer: ValidatorIndex, request: Request) {
-        let (member, queue) = &self.request_queues[peer.as_usize()];
+    pub fn queue_request(&self, peer: MemberId, request: Request) {
+        let mut queues = self.request_queues.lock();
+        let queue = queues.entry(peer).or_insert_with(|| {
+            let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+            self.runtime.spawn(self.responder.clone().serve_peer(peer, receiver));
+            sender
+        });
         if queue.try_send((request, Instant::now())).is_err() {
             let frame = Response::Unavailable.encode_frame(request.request_id);
-            self.transport.send(*member, Channel::Bulk, frame);
+            self.responder.transport.send(peer, Channel::Bulk, frame);
         }
     }
 }
@@ -146,6 +147,7 @@ impl Responder {
             true => content.falsify_entry(),
             false => content,
         };
-        Ok(content.sign(&self.ledger_id, &self.key))
+        let membership = Arc::clone(&self.membership.borrow());
+        Ok(content.sign(membership.committee.get_ledger_id(), &membership.key))
     }
 }

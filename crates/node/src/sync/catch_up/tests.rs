@@ -13,14 +13,15 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Batch, BatchHeader, Block, BlockDraft, BlockInputs, Digest, Entry, Epoch, Header, Incarnation,
-    MemberId, PublicKey, Timestamp,
+    Batch, BatchHeader, Block, BlockDraft, BlockInputs, Committee, Digest, Entry, Epoch, Header,
+    Incarnation, MemberId, PublicKey, SecretKey, Timestamp,
 };
 use tokio::net::TcpListener;
 
 use super::chunk::{ChunkContent, ChunkVerdict};
 use super::*;
 use crate::common::core_handle::QueuedEvent;
+use crate::common::membership::OwnMembership;
 use crate::storage::ledger_thread::LedgerCommand;
 
 /// It only turns a hang into a failure.
@@ -34,7 +35,7 @@ const SOURCES: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), Vali
 type ResponseFilter = fn(Response) -> Option<Response>;
 
 struct CountingHandler {
-    router: BulkRouter,
+    router: CatchUp,
     /// By sender.
     received_bytes: Arc<[AtomicU64; 4]>,
     filter: ResponseFilter,
@@ -65,7 +66,7 @@ impl FrameHandler for CountingHandler {
                 let Some(response) = (self.filter)(response) else { continue };
                 frame = response.encode_frame(request_id);
             }
-            self.router.route_frame(peer, &frame).unwrap();
+            self.router.route_frame(MemberId(peer.0), &frame).unwrap();
         }
     }
 
@@ -134,30 +135,29 @@ async fn connect_nodes(
         );
         transport.set_listener(Some(listener));
         let goal = watch::Sender::new(CatchUpGoal::default());
-        let router = spawn_catch_up(
-            &tokio::runtime::Handle::current(),
-            CatchUpContext {
-                follower_client: None,
-                committee: fixture.committee.clone(),
-                key: fixture.validator_keys[own_index.as_usize()].clone(),
-                core: core.clone(),
-                transport: transport.clone(),
-                reader: readers[own_index.as_usize()].clone(),
-                ledger_queue: ledger_queue.clone(),
-                goal: goal.subscribe(),
-                #[cfg(feature = "fault-injection")]
-                faults: watch::channel(FaultSettings {
-                    corrupt_catch_up_percent: if is_lying && own_index == SOURCES[0] {
-                        100.0
-                    } else {
-                        0.0
-                    },
-                    ..Default::default()
-                })
-                .1,
-            },
-        );
-        nodes.push((transport.clone(), goal, router.requester.clone()));
+        let router = CatchUp::new(CatchUpContext {
+            runtime: tokio::runtime::Handle::current(),
+            membership: OwnMembership::create_receiver(
+                &fixture.committee,
+                &fixture.validator_keys[own_index.as_usize()],
+            ),
+            core: core.clone(),
+            transport: transport.clone(),
+            reader: readers[own_index.as_usize()].clone(),
+            ledger_queue: ledger_queue.clone(),
+            #[cfg(feature = "fault-injection")]
+            faults: watch::channel(FaultSettings {
+                corrupt_catch_up_percent: if is_lying && own_index == SOURCES[0] {
+                    100.0
+                } else {
+                    0.0
+                },
+                ..Default::default()
+            })
+            .1,
+        });
+        tokio::spawn(router.start_downloads(None, goal.subscribe()));
+        nodes.push((transport.clone(), goal, router.requester.borrow().clone()));
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
         tokio::spawn(transport.run(handler));
     }
@@ -371,17 +371,15 @@ fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle)
     let (committee, key) = (fixture.committee.clone(), &fixture.validator_keys[0]);
     let context = CatchUpContext {
         transport: create_transport(fixture.committee.clone(), &fixture.validator_keys[0]),
-        committee,
-        key: key.clone(),
+        membership: OwnMembership::create_receiver(&committee, key),
         core: core.clone(),
-        follower_client: None,
+        runtime: tokio::runtime::Handle::current(),
         reader: ledger.get_reader(),
         ledger_queue: Arc::default(),
-        goal: watch::channel(CatchUpGoal::default()).1,
         #[cfg(feature = "fault-injection")]
         faults: watch::channel(FaultSettings::default()).1,
     };
-    Server::spawn(&context).responder
+    Server::new(&context).responder
 }
 
 fn build_header_request(start_offset: u64) -> Request {

@@ -1,4 +1,4 @@
-//! The files that an instance opens at its start.
+//! The files that a validator opens when it starts, or starts to vote.
 
 use std::io;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use kiravale_types::{Committee, Cut};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
-use super::Environment;
+use super::node::Environment;
 use crate::DataDirectory;
 use crate::common::membership::create_client;
 use crate::peers::discovery::SetDiscovery;
@@ -106,15 +106,7 @@ pub(super) fn open_vote_log(
     committed_cut: &Cut,
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    let disk = &(disk.pin_directories(&[&path]))
-        .with_context(|| format!("cannot open {}", path.display()))?;
-    // A copy of the directory must prove the set of its votes to a validator with an old ledger (D6).
-    if committee.get_number() > 0 {
-        store_committee(disk, &path, committee.clone()).with_context(|| {
-            format!("cannot store the validator-set changes in {}", path.display())
-        })?;
-    }
+    let disk = &store_log_committee(disk, directory, committee)?;
     match recover_log(disk, &directory.path, committee, keys, committed_cut) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         Err(error) => Err(error).context(format!("cannot open the vote log in {}", path.display())),
@@ -123,6 +115,25 @@ pub(super) fn open_vote_log(
             Ok(Some((log, records)))
         }
     }
+}
+
+/// Prepares the vote log's directory for votes in `committee`, and returns `disk` pinned to it.
+pub(super) fn store_log_committee(
+    disk: &Disk,
+    directory: &DataDirectory,
+    committee: &Arc<Committee>,
+) -> Result<Disk> {
+    let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    disk.create_directory(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let disk = (disk.pin_directories(&[&path]))
+        .with_context(|| format!("cannot open {}", path.display()))?;
+    // A copy of the directory must prove the set of its votes to a validator with an old ledger (D6).
+    if committee.get_number() > 0 {
+        store_committee(&disk, &path, committee.clone()).with_context(|| {
+            format!("cannot store the validator-set changes in {}", path.display())
+        })?;
+    }
+    Ok(disk)
 }
 
 /// Converts the vote log of a follower, unless it belongs to a later set than `committee`.

@@ -1,0 +1,286 @@
+//! A validator from the recovery of its files until a stop or a disk failure, through any number of
+//! validator sets.
+//!
+//! | At a set change | The core | The vote log |
+//! |---|---|---|
+//! | A voter at the seal stays in the set, with its key or its next key | Steps to the set in memory | Stays open |
+//! | A voter is removed, or lacks the blocks up to the seal | Is replaced by a follower | Is closed |
+//! | A follower's ledger reaches a set that has its key | Starts, with the check of D3 | Is opened |
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use kiravale_consensus::{Config, Parameters, RecoveredState};
+use kiravale_ledger::{LedgerReader, VoteLog};
+use kiravale_types::Committee;
+use tokio::sync::oneshot;
+use tracing::field::display;
+
+use super::node::Environment;
+use super::resources::{open_ledger, open_vote_log, store_log_committee, upgrade_unused_log};
+use super::services::{Services, build_runtime};
+use super::set_tasks::SetTasks;
+use super::worker::Worker;
+use crate::DataDirectory;
+use crate::common::core_handle::CoreHandle;
+#[cfg(feature = "fault-injection")]
+use crate::common::faults::CoreFaults;
+use crate::common::membership::OwnMembership;
+use crate::driver::core_thread::{CoreThread, Dispatcher};
+use crate::membership::Follower;
+use crate::storage::data_directory::{OwnKeys, find_own_index};
+use crate::storage::key_replacement::load_key_succession;
+use crate::storage::ledger_thread::LedgerCommand;
+use crate::storage::log_thread::run_log_thread;
+
+/// Dropping it stops and joins every thread, in the order of the fields.
+pub(super) struct NodeRuntime {
+    /// Its result is the core, or `None` for a follower.
+    core_worker: Worker<Option<CoreThread>>,
+    log_worker: Option<Worker>,
+    set_tasks: SetTasks,
+    services: Services,
+}
+
+/// The storage key derives from the validator key, so a rotation must reopen the files.
+#[derive(Debug, thiserror::Error)]
+#[error("the storage key changes")]
+pub(super) struct StorageKeyChange;
+
+impl NodeRuntime {
+    /// Recovers the ledger and the vote log, and starts every thread.
+    pub fn start(environment: &Environment) -> Result<Self> {
+        let api_runtime = build_runtime("api")?;
+        let (ledger, keys) = {
+            let _runtime_context = api_runtime.enter();
+            open_ledger(environment, &api_runtime)?
+        };
+        let (committee, reader) = (ledger.get_committee().clone(), ledger.get_reader());
+        let (log, core) = recover_core(environment, &committee, &keys, &reader)?.unzip();
+        let membership = build_membership(environment, &committee, &keys, core.is_some());
+        let voting_index = membership.find_own_index().filter(|_| membership.is_voter);
+        let services = Services::start(environment, api_runtime, ledger, &keys, membership)?;
+        publish_first_status(&services, core.as_ref(), &committee);
+        let set_tasks = SetTasks::start(environment, &services, &keys.storage)?;
+        let log_worker = log.map(|log| spawn_log_worker(&services, log)).transpose()?;
+        let core_worker = spawn_core_worker(&services, &set_tasks, core)?;
+        let runtime = Self { core_worker, log_worker, set_tasks, services };
+        let [peer_address, api_address] =
+            runtime.services.start_listening(environment)?.map(|it| it.map(display));
+        let (set_number, height) = (committee.get_number(), reader.get_chain_state().header.height);
+        match voting_index {
+            Some(validator) => {
+                tracing::info!(%validator, set_number, %height, peer_address, api_address, "validator started");
+            }
+            None => runtime.log_follower(),
+        }
+        Ok(runtime)
+    }
+
+    /// Moves to `committee`, or takes up a key or a vote in it if it is the current set. After an error
+    /// the runtime must be dropped.
+    pub fn enter_set(
+        &mut self,
+        environment: &Environment,
+        committee: Arc<Committee>,
+    ) -> Result<()> {
+        let (started_at, services) = (Instant::now(), &self.services);
+        let reader = &services.api.get_context().ledger;
+        self.set_tasks.stop_tasks(services);
+        // A core at the seal builds no block, so it can disseminate batches during the disk writes.
+        if !reader.get_chain_state().is_set_retired {
+            self.core_worker.stop_thread();
+        }
+        let committee = adopt_committee(services, committee)?;
+        let key = services.membership.borrow().key.clone();
+        ensure!(
+            environment.directory.find_rotated_key(&committee, &key).is_none(),
+            StorageKeyChange
+        );
+        let keys = environment.directory.load_keys(&committee)?;
+        services.verification_pool.set_committee(committee.clone());
+        let may_continue = self.log_worker.is_some()
+            && reader.get_chain_state().registry.get_set_number() == committee.get_number()
+            && matches!(find_own_index(&committee, &keys.secret), Ok(Some(_)));
+        if may_continue {
+            store_log_committee(&environment.disk, &environment.directory, &committee)?;
+        }
+        let mut core = self.core_worker.stop_thread().flatten();
+        core.take_if(|core| !may_continue || !core.enter_next_set(&committee, &keys.secret));
+        let is_continued = core.is_some();
+        if !is_continued {
+            self.log_worker = None;
+            // The ledger thread finishes the old core's commands, whose results the next must not get.
+            adopt_committee(services, committee.clone())?;
+            services.core.discard_events();
+        }
+        ensure!(
+            !services.core.inbox.is_closed(),
+            "a thread failed during the validator-set change"
+        );
+        if !is_continued {
+            publish_first_status(services, None, &committee);
+            services.api.refuse_pending_requests();
+            if let Some((log, recovered)) = recover_core(environment, &committee, &keys, reader)? {
+                environment.directory.guard.bind_directories(&environment.disk)?;
+                environment.directory.lock_subdirectories()?;
+                (self.log_worker, core) = (Some(spawn_log_worker(services, log)?), Some(recovered));
+            }
+        }
+
+        publish_first_status(services, core.as_ref(), &committee);
+        let membership = build_membership(environment, &committee, &keys, core.is_some());
+        let voting_index = membership.find_own_index().filter(|_| membership.is_voter);
+        services.transport.update_membership(membership.to_transport_membership());
+        services.membership.send_replace(Arc::new(membership));
+        self.set_tasks = SetTasks::start(environment, services, &keys.storage)?;
+        self.core_worker = spawn_core_worker(services, &self.set_tasks, core)?;
+        let (set_number, duration) = (committee.get_number(), started_at.elapsed());
+        match voting_index {
+            Some(validator) => {
+                tracing::info!(%validator, set_number, is_continued, ?duration, "entered the validator set");
+            }
+            None => self.log_follower(),
+        }
+        Ok(())
+    }
+
+    fn log_follower(&self) {
+        let (membership, height) =
+            (self.services.membership.borrow(), self.services.core.get_status().height);
+        let (set_number, public_key) =
+            (membership.committee.get_number(), membership.key.get_public_key());
+        tracing::info!(set_number, %height, %public_key, "following the ledger without a vote");
+    }
+}
+
+impl Drop for NodeRuntime {
+    fn drop(&mut self) {
+        self.services.core.inbox.close();
+    }
+}
+
+/// Opens the vote log and restores a core from it, if the validator can vote in `committee` now.
+fn recover_core(
+    environment: &Environment,
+    committee: &Arc<Committee>,
+    keys: &OwnKeys,
+    reader: &LedgerReader,
+) -> Result<Option<(VoteLog, CoreThread)>> {
+    let Environment { directory, disk, clock, monitor, .. } = environment;
+    let own_index = find_own_index(committee, &keys.secret).unwrap_or_else(|error| {
+        tracing::error!(%error, "cannot vote until a quorum rotates the validator key again");
+        None
+    });
+    ensure!(
+        !directory.config.is_replica || own_index.is_none(),
+        "is_replica is set, but the key is a validator's"
+    );
+    let chain_state = reader.get_chain_state();
+    let is_ledger_behind = chain_state.registry.get_set_number() < committee.get_number();
+    let Some(own_index) = own_index.filter(|_| !is_ledger_behind) else {
+        return upgrade_unused_log(disk, directory, committee, keys).map(|()| None);
+    };
+    let Some((log, records)) = open_vote_log(disk, directory, committee, keys, &chain_state.cut)?
+    else {
+        return Ok(None);
+    };
+    if log.was_damaged() {
+        monitor.damage_reporter.log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
+    }
+    let config = Config {
+        committee: committee.clone(),
+        own_index,
+        key: keys.secret.clone().into(),
+        lane_quota_bytes: directory.genesis.lane_quota_bytes as usize,
+        start_nonce: rand::random(),
+        parameters: Parameters {
+            pin_bft_mode: directory.config.pin_bft_mode,
+            uplink_mbit_s: Some(directory.config.get_uplink_mbit_s()),
+            ..Parameters::default()
+        },
+    };
+    #[cfg(feature = "fault-injection")]
+    let faults = CoreFaults::new(&config, environment.faults.clone());
+    let core = CoreThread::new(
+        config,
+        RecoveredState { chain_state, head: reader.get_head(), records },
+        clock.clone(),
+        #[cfg(feature = "fault-injection")]
+        faults,
+    );
+    Ok(Some((log, core)))
+}
+
+fn build_membership(
+    environment: &Environment,
+    committee: &Arc<Committee>,
+    keys: &OwnKeys,
+    is_voter: bool,
+) -> OwnMembership {
+    let key_succession = load_key_succession(&environment.directory.path);
+    OwnMembership {
+        committee: committee.clone(),
+        key: keys.secret.clone(),
+        key_succession,
+        is_voter,
+    }
+}
+
+/// Returns the ledger's newest set, once that and all blocks before it are durable.
+fn adopt_committee(services: &Services, committee: Arc<Committee>) -> Result<Arc<Committee>> {
+    let (sender, reply) = oneshot::channel();
+    services.ledger_queue.push(LedgerCommand::AdoptCommittee(committee, sender));
+    reply.blocking_recv().context("cannot store the validator-set changes")
+}
+
+fn publish_first_status(services: &Services, core: Option<&CoreThread>, committee: &Committee) {
+    let state = services.api.get_context().ledger.get_chain_state();
+    services.core.reset_status(match core {
+        Some(core) => core.get_status(),
+        None => services.serving_height.build_status(&services.core, &state, committee),
+    });
+}
+
+fn spawn_log_worker(services: &Services, log: VoteLog) -> Result<Worker> {
+    let (core, ledger_queue) = (services.core.clone(), services.ledger_queue.clone());
+    let run = |queue| run_log_thread(log, queue, core, ledger_queue);
+    Ok(services.spawner.spawn_worker(
+        "vote-log",
+        &services.log_queue,
+        |it| it.commands.stop_consumer(),
+        run,
+    )?)
+}
+
+fn spawn_core_worker(
+    services: &Services,
+    set_tasks: &SetTasks,
+    core: Option<CoreThread>,
+) -> Result<Worker<Option<CoreThread>>> {
+    let dispatcher = Dispatcher {
+        committee: services.membership.borrow().committee.clone(),
+        transport: services.transport.clone(),
+        log_queue: services.log_queue.clone(),
+        ledger_queue: services.ledger_queue.clone(),
+        verification_pool: services.verification_pool.clone(),
+        catch_up_goal: set_tasks.catch_up_goal.clone(),
+        api: services.api.clone(),
+    };
+    let follower = Follower {
+        api: services.api.clone(),
+        client: set_tasks.client.clone(),
+        runtime: services.api_runtime.handle().clone(),
+        serving_height: services.serving_height.clone(),
+    };
+    let run = |handle: CoreHandle| {
+        let mut core = core;
+        match &mut core {
+            Some(core) => core.run(&handle, dispatcher),
+            None => follower.run(&handle),
+        }
+        Ok(core)
+    };
+    Ok(services.spawner.spawn_worker("core", &services.core, |it| it.inbox.stop_consumer(), run)?)
+}
