@@ -3,7 +3,12 @@
 
 use std::sync::Arc;
 
-use kiravale_types::{Committee, PublicKey, ValidatorIndex, ValidatorSet};
+use kiravale_types::merkle::Frontier;
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Committee, Entry, PublicKey, ValidatorIndex, ValidatorSet,
+};
+
+use crate::Violation;
 
 /// One validator set with the member number of each of its validators.
 #[derive(Debug, Clone)]
@@ -58,4 +63,17 @@ impl MemberSet {
 /// Returns the name of the member with `number`, as in `TestConsortium`.
 pub(crate) fn format_member_name(number: ValidatorIndex) -> String {
     format!("member-{number}")
+}
+
+/// Returns the set that `seal` opens. It is the last entry under `head`, and follows those of `frontier`.
+pub(crate) fn open_next_set(
+    previous: &Arc<Committee>,
+    frontier: &Frontier,
+    seal: Entry,
+    head: &Arc<CertifiedHead>,
+) -> Result<Arc<Committee>, Violation> {
+    // The audit path of the last leaf is the frontier before it, the smallest subtree first.
+    let path = frontier.get_hashes().iter().rev().copied().collect();
+    let next = previous.apply_change(&CommitCertificate::new(seal, path, head.clone()));
+    next.map_err(|error| Violation::Contract(format!("{error:?}")))
 }

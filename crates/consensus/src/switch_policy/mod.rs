@@ -180,7 +180,8 @@ impl SwitchPolicy {
         let is_due = committed.registry.is_set_change_due()
             || (self.can_seal && can_proposer_seal(env, leader));
         self.seal_due_since = is_due.then_some(since);
-        if env.config.parameters.pin_bft_mode {
+        // S1: a read of this epoch would not count in the next set, and would delay the one that does.
+        if env.config.parameters.pin_bft_mode || committed.registry.is_set_change_due() {
             return;
         }
         let remaining = self.observation.get_longest_remaining(env, committed);

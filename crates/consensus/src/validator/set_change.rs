@@ -16,7 +16,8 @@ use crate::{
 
 impl Validator {
     /// Continues in `committee` under `key`, on the same vote log. The seal must be synced in the
-    /// ledger, and the driver must still report the results of all earlier actions.
+    /// ledger, and the driver must still report the results of all earlier actions. It must drop each
+    /// queued event that names a peer by its old index.
     ///
     /// It returns false and changes nothing unless the committed head is the seal that opens
     /// `committee`, and `key` is in that set.

@@ -79,7 +79,7 @@ impl BlockBuilder {
     }
 
     /// Replaces the newest known validator set by a later one.
-    pub(crate) fn set_committee(&mut self, committee: Arc<Committee>) {
+    pub fn set_committee(&mut self, committee: Arc<Committee>) {
         self.committee = committee;
         self.set_head(self.head.clone(), self.frontier.clone());
     }

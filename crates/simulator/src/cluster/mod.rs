@@ -320,9 +320,9 @@ impl Cluster {
         };
         if self.nodes.iter().any(is_reachable)
             && let Some(peer) =
-                self.nodes[source].get_membership().and_then(|it| it.set.find_index(peer))
+                self.nodes[source].get_membership().and_then(|it| it.set.find_key(peer))
         {
-            self.nodes[source].push_event(Event::PeerConnected(peer), &mut self.world);
+            self.nodes[source].push_event(Event::Link(peer, LinkEvent::Connected), &mut self.world);
         }
     }
 

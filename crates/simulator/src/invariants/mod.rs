@@ -13,8 +13,8 @@ use kiravale_consensus::{Message, TermLength};
 use kiravale_ledger::LedgerBlock;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{
-    Batch, BatchId, CertifiedHead, ChainState, CommitCertificate, Committee, Entry, Epoch, Header,
-    Height, Position, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
+    Batch, BatchId, CertifiedHead, ChainState, Committee, Entry, Epoch, Header, Height, Position,
+    Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 pub(crate) use self::chain::BlockTree;
@@ -23,7 +23,7 @@ pub(crate) use self::entries::EntryLog;
 pub(crate) use self::equivocations::SeenOffenses;
 use self::signatures::SignatureLog;
 use crate::node::StoredBlock;
-use crate::validator_sets::{MemberSet, Membership};
+use crate::validator_sets::{MemberSet, Membership, open_next_set};
 
 /// A broken safety or liveness property.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -183,12 +183,8 @@ impl Invariants {
         let entries: Vec<_> = earlier.iter().flat_map(|it| it.block.iter_entries()).collect();
         let mut frontier = Frontier::default();
         frontier.append_leaves(Entry::compute_leaf_hashes(&entries));
-        // The audit path of the last leaf is the frontier before it, the smallest subtree first.
-        let path = frontier.get_hashes().iter().rev().copied().collect();
         let seal = block.iter_entries().next().expect("a seal's block holds the seal");
-        let next = newest.apply_change(&CommitCertificate::new(seal, path, head.clone()));
-        let next = MemberSet::new(next.map_err(|error| Violation::Contract(format!("{error:?}")))?);
-        self.sets.push(next);
+        self.sets.push(MemberSet::new(open_next_set(newest, &frontier, seal, head)?));
         Ok(self.sets.len() as u64 - 1)
     }
 

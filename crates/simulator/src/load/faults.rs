@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use kiravale_consensus::{Behavior, Event, Record};
 use kiravale_types::ValidatorIndex;
+use kiravale_types::governance::GovernanceAction;
 use kiravale_workload::{BehaviorName, ByzantineFault, FaultKind, Leadership, TargetContext};
 
 use super::links::Endpoint;
@@ -32,10 +33,12 @@ struct StoppedState {
     records: Vec<Record>,
 }
 
-/// Each variant names a fault by its index in the workload.
+/// A fault is named by its index in the workload.
 pub(super) enum FaultTask {
     Start(usize),
     End(usize, Vec<ValidatorIndex>),
+    /// Approves the proposal of this action once it has committed.
+    Approve(Box<GovernanceAction>),
 }
 
 impl Faults {
@@ -63,6 +66,10 @@ impl Simulation {
         let (index, targets, is_active) = match task {
             FaultTask::Start(index) => (index, self.select_targets(index)?, true),
             FaultTask::End(index, targets) => (index, targets, false),
+            FaultTask::Approve(action) => {
+                self.approve_proposal(action);
+                return Ok(());
+            }
         };
         let kind = self.env.workload.faults[index].kind.clone();
         for validator in targets {
@@ -144,7 +151,8 @@ impl Simulation {
                 env.links.added_delays[validator.as_usize()] =
                     select_delay(added_delay_ms.as_milliseconds());
             }
-            (_, None) => {}
+            (FaultKind::RotateKey {}, _) if is_active => self.propose_rotation(validator),
+            (FaultKind::RotateKey {}, _) | (_, None) => {}
             (FaultKind::Pause {}, Some(process)) if is_active => {
                 process.paused_tasks.get_or_insert_default();
             }

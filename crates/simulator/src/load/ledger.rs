@@ -6,10 +6,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use kiravale_ledger::{BlockBuilder, MemoryIndex};
-use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest};
+use kiravale_types::merkle::Frontier;
+use kiravale_types::{BlockDraft, CertifiedHead, ChainState, Committee, Digest, Entry};
 
 use super::requests::{RequestIndex, find_request_index};
 use crate::Violation;
+use crate::validator_sets::open_next_set;
 
 pub(super) struct SharedLedger {
     builder: BlockBuilder,
@@ -21,6 +23,10 @@ pub(super) struct SharedLedger {
     states: HashMap<Digest, Arc<ChainState>>,
     /// The block at height h has index h - 1.
     pub(super) blocks: Vec<CommittedBlock>,
+    /// By number.
+    pub(super) sets: Vec<Arc<Committee>>,
+    /// The tree of the committed entries, in the runs that must prove a seal.
+    pub(super) frontier: Option<Frontier>,
     /// By request: the height of its block, or 0.
     request_heights: Vec<u32>,
 }
@@ -35,7 +41,7 @@ pub(super) struct CommittedBlock {
 
 impl SharedLedger {
     pub(super) fn new(committee: Arc<Committee>, request_count: usize) -> Self {
-        let builder = BlockBuilder::new(committee);
+        let builder = BlockBuilder::new(committee.clone());
         Self {
             genesis_state: builder.get_chain_state().clone(),
             builder,
@@ -43,6 +49,8 @@ impl SharedLedger {
             built: HashMap::new(),
             states: HashMap::new(),
             blocks: Vec::new(),
+            sets: vec![committee],
+            frontier: None,
             request_heights: vec![0; request_count],
         }
     }
@@ -71,6 +79,15 @@ impl SharedLedger {
                 self.request_heights[request as usize] = self.blocks.len() as u32 + 1;
             }
             let state = self.states.remove(&block.hash).expect("a committed block was built");
+            if let Some(frontier) = &mut self.frontier {
+                let entries = Vec::from_iter(block.iter_entries());
+                if state.is_set_retired {
+                    let previous = &self.sets[self.sets.len() - 1];
+                    self.sets.push(open_next_set(previous, frontier, entries[0].clone(), head)?);
+                    self.builder.set_committee(self.sets[self.sets.len() - 1].clone());
+                }
+                frontier.append_leaves(Entry::compute_leaf_hashes(&entries));
+            }
             let byte_count = block.entries.iter().map(|entry| entry.as_bytes().len()).sum();
             self.blocks.push(CommittedBlock { state, head: None, requests, byte_count });
         }
@@ -91,6 +108,10 @@ impl SharedLedger {
             Some(block) => (block.state.clone(), block.head.clone()),
             None => (self.genesis_state.clone(), None),
         }
+    }
+
+    pub(super) fn get_state(&self) -> &ChainState {
+        self.builder.get_chain_state()
     }
 
     /// Returns the height of the block that holds `request`.

@@ -48,9 +48,10 @@ pub(super) struct Frame {
 
 pub(super) enum Content {
     /// The control messages of one round of the core.
-    Messages(Vec<Rc<Message>>),
+    /// With the validator set of their sender.
+    Messages(Vec<Rc<Message>>, u64),
     /// With the time when it is due to be sent.
-    Batch(Batch, Route, Duration),
+    Batch(Batch, Route, u64, Duration),
     /// Asks for the blocks above this height.
     DownloadRequest(usize),
     /// The blocks with these indexes in the ledger.
@@ -163,7 +164,7 @@ impl Links {
         if cost.is_zero() {
             return self.leave_link(id, frame, now, scheduler);
         }
-        if matches!(frame.content, Content::Messages(_)) {
+        if matches!(frame.content, Content::Messages(..)) {
             let buffer_delay = if id.is_uplink { Duration::ZERO } else { MAX_BUFFER_DELAY };
             let buffered_until = now + link.get_backlog(now).min(buffer_delay);
             let time = link.preempt_queues(cost, now).max(buffered_until);
@@ -171,7 +172,7 @@ impl Links {
         }
         let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
             Endpoint::Validator(peer) => match frame.content {
-                Content::Batch(_, Route::Answer, _) => 3 * peer.as_usize() + 1,
+                Content::Batch(_, Route::Answer, ..) => 3 * peer.as_usize() + 1,
                 Content::Batch(..) if id.is_uplink => 0,
                 Content::Batch(..) => 3 * peer.as_usize(),
                 _ => 3 * peer.as_usize() + 2,
@@ -252,7 +253,7 @@ impl Links {
     fn compute_wire_bytes(&self, frame: &Frame) -> usize {
         let packet_count = frame.byte_count.div_ceil(PACKET_PAYLOAD_BYTES).max(1);
         let byte_count = frame.byte_count + packet_count * PACKET_HEADER_BYTES;
-        let is_datagram = matches!(frame.content, Content::Messages(_) | Content::Batch(..));
+        let is_datagram = matches!(frame.content, Content::Messages(..) | Content::Batch(..));
         let parity_count =
             usize::from(self.has_parity && is_datagram) * packet_count.div_ceil(PACKETS_PER_PARITY);
         byte_count + byte_count * parity_count / packet_count

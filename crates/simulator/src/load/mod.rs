@@ -17,6 +17,7 @@ mod recorder;
 mod report;
 mod requests;
 mod resource;
+mod rotation;
 mod settings;
 mod validator;
 
@@ -27,8 +28,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Committee, Digest, Mode, ValidatorIndex, ValidatorSet};
-use kiravale_workload::{Arrival, Schedule, Workload};
+use kiravale_types::{Batch, Committee, Digest, Mode, SecretKey, ValidatorIndex, ValidatorSet};
+use kiravale_workload::{Arrival, FaultKind, Schedule, Workload};
 
 use self::clients::{Client, ClientTask};
 use self::coalition::{Coalition, Strategy};
@@ -88,6 +89,8 @@ struct Environment {
     requests: RequestFactory,
     recorder: Recorder,
     coalition: Coalition,
+    /// The keys that rotations have introduced.
+    rotated_keys: Vec<SecretKey>,
     /// The colluders that fill the pipeline.
     eager_proposers: Vec<ValidatorIndex>,
     /// The validators that may sign invalid batches.
@@ -150,6 +153,7 @@ impl Simulation {
             requests: RequestFactory::new(consortium.clone()),
             recorder: Recorder::default(),
             coalition: Coalition::default(),
+            rotated_keys: Vec::new(),
             eager_proposers,
             forgers: ValidatorSet::default(),
             batch_validity: HashMap::new(),
@@ -158,6 +162,9 @@ impl Simulation {
             arrivals,
             consortium,
         };
+        let has_rotation =
+            env.workload.faults.iter().any(|it| matches!(it.kind, FaultKind::RotateKey {}));
+        env.ledger.frontier = has_rotation.then(Default::default);
         let mut simulation = Self {
             processes: (0..validator_count).map(|_| None).collect(),
             clients: (0..env.workload.clients.count as ClientId)

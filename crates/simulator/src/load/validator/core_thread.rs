@@ -27,6 +27,8 @@ pub(in crate::load) struct CoreThread {
     /// As of the last round.
     pub(in crate::load) status: Status,
     pub(in crate::load) clock_offset_ms: i64,
+    /// When the stored seal of its set is durable.
+    pub(in crate::load) seal_synced_at: Option<Duration>,
     /// The origin of the monotonic clock.
     started_at: Duration,
     /// With the arrival of each.
@@ -53,6 +55,7 @@ impl CoreThread {
             validator,
             adversary,
             clock_offset_ms: 0,
+            seal_synced_at: None,
             started_at: time,
             events: Vec::new(),
             requested_at: Duration::MAX,
@@ -103,6 +106,7 @@ impl Process {
         }
         let mut event_time = core.idle_since.take().expect("no round is scheduled during one");
         (core.last_round_at, core.requested_at) = (time, Duration::MAX);
+        self.transport.set_number = core.validator.get_config().committee.get_number();
         let now = core.read_clocks(time);
         if time >= core.next_backlog_at {
             core.next_backlog_at = time + BACKLOG_INTERVAL;
@@ -132,6 +136,7 @@ impl Process {
         let actions = core.adversary.filter_actions(actions, &core.status, now);
         self.push_work(Thread::Core, cost, Work::FinishRound(actions), env);
         self.handle_new_status(env);
+        self.enter_next_set(now, env);
     }
 
     pub(super) fn finish_round(

@@ -69,10 +69,15 @@ impl Process {
         env: &mut Environment,
     ) -> Self {
         let link_mbit_s = env.workload.topology.validator_mbit_s.map(|rate| rate.0 as u32);
+        let (mut chain_state, head) = env.ledger.get_head(height);
+        if chain_state.is_set_retired {
+            chain_state = chain_state.enter_next_set().into();
+        }
+        let committee = &env.ledger.sets[chain_state.registry.get_set_number() as usize];
         let mut config = Config {
-            committee: env.consortium.committee.clone(),
+            committee: committee.clone(),
             own_index: id.validator,
-            key: env.consortium.validator_keys[id.validator.as_usize()].clone().into(),
+            key: env.get_validator_key(committee, id.validator),
             lane_quota_bytes: kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize,
             start_nonce: env.scheduler.rng.random(),
             parameters: Parameters {
@@ -88,7 +93,6 @@ impl Process {
             config.parameters.min_pacing_interval = EAGER_PACING_INTERVAL;
             config.parameters.proposal_window = Parameters::ACCEPT_WINDOW;
         }
-        let (chain_state, head) = env.ledger.get_head(height);
         let recovered = RecoveredState { chain_state, head, records: Some(records.clone()) };
         let mut process = Self {
             id,

@@ -19,6 +19,8 @@ pub(super) struct Transport {
     peers: Vec<PeerQueue>,
     /// The batches of the current round.
     batch_frames: Vec<Frame>,
+    /// The validator set of the current round.
+    pub(super) set_number: u64,
 }
 
 #[derive(Default, Clone)]
@@ -32,7 +34,11 @@ struct PeerQueue {
 
 impl Transport {
     pub(super) fn new(validator_count: usize) -> Self {
-        Self { peers: vec![PeerQueue::default(); validator_count], batch_frames: Vec::new() }
+        Self {
+            peers: vec![PeerQueue::default(); validator_count],
+            batch_frames: Vec::new(),
+            set_number: 0,
+        }
     }
 }
 
@@ -74,7 +80,12 @@ impl Process {
                 }
                 Item::Batch(batch, route, slack) => {
                     queue.undelivered_bytes += byte_count;
-                    let content = Content::Batch(batch, route, env.get_now() + slack);
+                    let content = Content::Batch(
+                        batch,
+                        route,
+                        self.transport.set_number,
+                        env.get_now() + slack,
+                    );
                     let frame = self.build_frame(peer, byte_count, content);
                     self.transport.batch_frames.push(frame);
                 }
@@ -90,7 +101,11 @@ impl Process {
             let queued = &mut self.transport.peers[peer.as_usize()].messages;
             if !queued.0.is_empty() {
                 let (messages, byte_count) = std::mem::take(queued);
-                frames.push(self.build_frame(peer, byte_count, Content::Messages(messages)));
+                frames.push(self.build_frame(
+                    peer,
+                    byte_count,
+                    Content::Messages(messages, self.transport.set_number),
+                ));
             }
         }
         self.send_frames(frames, env);
@@ -141,25 +156,34 @@ impl Process {
     pub(super) fn decode_frame(&mut self, frame: Frame, env: &mut Environment) {
         let Endpoint::Validator(peer) = frame.source else { return };
         match frame.content {
-            Content::Messages(messages) => {
+            Content::Messages(messages, set_number) => {
                 for message in messages {
-                    self.receive_item(peer, Item::Message(message), env);
+                    self.receive_item((peer, set_number), Item::Message(message), env);
                 }
             }
-            Content::Batch(batch, route, _) => {
-                self.receive_item(peer, Item::Batch(batch, route, Duration::ZERO), env)
-            }
+            Content::Batch(batch, route, set_number, _) => self.receive_item(
+                (peer, set_number),
+                Item::Batch(batch, route, Duration::ZERO),
+                env,
+            ),
             Content::DownloadRequest(height) => self.serve_download(peer, height, env),
             Content::Blocks(indexes) => self.import_blocks(indexes, env),
             Content::FromClient(..) | Content::ToClient(..) => {}
         }
     }
 
-    fn receive_item(&mut self, peer: ValidatorIndex, item: Item, env: &mut Environment) {
+    fn receive_item(
+        &mut self,
+        (peer, set_number): (ValidatorIndex, u64),
+        item: Item,
+        env: &mut Environment,
+    ) {
         if env.coalition.contains(self.id.validator) {
             self.filter_input(peer, item, env);
-        } else {
-            self.push_event(item.into_event(peer), env);
+        } else if let Some(event) =
+            self.resolve_item(peer, &env.ledger.sets[set_number as usize], item)
+        {
+            self.push_event(event, env);
         }
     }
 
