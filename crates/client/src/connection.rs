@@ -18,6 +18,8 @@ use hyper::{Request, Response, Uri};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use kiravale_network::socket::{DialTimeouts, try_addresses};
 use kiravale_network::tls;
+use kiravale_proto::v1::GetStatusRequest;
+use kiravale_proto::v1::ledger_client::LedgerClient;
 use kiravale_proto::{AUTHORIZATION_HEADER, AccessClaims, STREAM_WINDOW_BYTES};
 use kiravale_types::{Committee, PublicKey, Signable, Timestamp, ValidatorIndex};
 use tokio::io::BufReader;
@@ -46,8 +48,8 @@ const TOKEN_LIFETIME: Duration = Duration::from_secs(1800);
 /// See [`kiravale_proto::SDK_USER_AGENT_PREFIX`].
 const SDK_USER_AGENT: &str = concat!("kiravale-client/", env!("CARGO_PKG_VERSION"));
 
-/// A stream, and the key that signed its handshake.
-type ServerStream = (PublicKey, TlsStream<BufReader<Box<dyn Transport>>>);
+/// The key that signed a TLS handshake, and the HTTP/2 connection that followed it.
+type ServerStream = (PublicKey, hyper::Result<SendRequest<Body>>);
 
 /// Who calls which ledger, and how.
 pub(crate) struct Identity {
@@ -232,22 +234,36 @@ impl Connection {
         };
         let handshake = self.identity.dialer.dial_server(address, pinned_key, |timeouts| {
             let (connector, address) = (self.identity.config.connector.clone(), address.to_owned());
-            connect_server(connector, tls_connector.clone(), self.validator, address, timeouts)
+            let (identity, validator) = (Arc::downgrade(&self.identity), self.validator);
+            let is_long_attempt = timeouts.attempt == DialTimeouts::LONG.attempt;
+            let attempt =
+                connect_server(connector, tls_connector.clone(), validator, address, timeouts);
+            attempt.inspect_ok(move |(server_key, sender)| {
+                if let (true, Some(identity), Ok(sender)) =
+                    (is_long_attempt, identity.upgrade(), sender)
+                {
+                    let proof =
+                        Self::new(identity, validator).prove_key(sender.clone(), *server_key);
+                    tokio::spawn(tokio::time::timeout(DialTimeouts::SHORT.attempt, proof));
+                }
+            })
         });
-        let (server_key, stream) = handshake.await.map_err(|error| {
+        let (server_key, sender) = handshake.await.map_err(|error| {
             self.build_error(format!("connection to {address} failed: {error}"))
         })?;
-        let (sender, driver) = Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-            .handshake(TokioIo::new(stream))
-            .await
-            .map_err(|error| self.build_error(error))?;
-        tokio::spawn(driver);
-        Ok((sender, server_key))
+        Ok((sender.map_err(|error| self.build_error(error))?, server_key))
+    }
+
+    /// Sends a token on a connection that no call may be waiting for. A handshake without one counts
+    /// against the limit of this IP address, which the long attempts of an outage would exhaust together.
+    async fn prove_key(self, sender: SendRequest<Body>, server_key: PublicKey) {
+        let (committee, now) =
+            (self.identity.consortium.get_committee(), Timestamp::read_system_clock());
+        if let Ok(channel) = self.build_channel(sender, server_key, &committee, now).await {
+            let _ = LedgerClient::with_origin(channel, get_origin())
+                .get_status(GetStatusRequest::default())
+                .await;
+        }
     }
 
     async fn build_channel(
@@ -308,9 +324,25 @@ async fn connect_server(
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
         let stream = tls_connector.connect(tls::get_server_name(), stream).await?;
         let chain = stream.get_ref().1.peer_certificates().expect("a server is authenticated");
-        Ok((tls::parse_certificate_key(&chain[0]).map_err(io::Error::other)?, stream))
+        let server_key = tls::parse_certificate_key(&chain[0]).map_err(io::Error::other)?;
+        Ok((server_key, start_http2(stream).await))
     };
     try_addresses(connector.resolve_address(&address).await?, timeouts.attempt, authenticate).await
+}
+
+async fn start_http2(
+    stream: TlsStream<BufReader<Box<dyn Transport>>>,
+) -> hyper::Result<SendRequest<Body>> {
+    let (sender, driver) = Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+        .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+        .handshake(TokioIo::new(stream))
+        .await?;
+    tokio::spawn(driver);
+    Ok(sender)
 }
 
 /// Returns the URI of every call. The connection decides its destination.

@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use kiravale_network::tls::Identity;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{EntryKind, Epoch, SecretKey, ValidatorIndex};
+use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -112,4 +113,49 @@ async fn an_evidence_submission_reaches_a_distant_validator() {
     let evidence = fixture.sign_conflicting_votes(ValidatorIndex(3), Epoch(1));
     client.submit_evidence(&evidence).await.unwrap_err();
     timeout(delay, completed.notified()).await.unwrap();
+}
+
+/// Delays each TLS handshake beyond a dial's timeout, and reports a HEADERS frame.
+struct PausedServer(TlsAcceptor, Arc<Notify>);
+
+impl Connector for PausedServer {
+    fn connect<'a>(
+        &'a self,
+        _: ValidatorIndex,
+        _: &'a str,
+    ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
+        const PREFACE_BYTES: usize = 24;
+        const HEADERS_FRAME_TYPE: u8 = 1;
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let (handshake, call_started) = (self.0.accept(server), self.1.clone());
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(25)).await;
+            let (mut stream, mut header) = (handshake.await?, [0; 9]);
+            stream.read_exact(&mut [0; PREFACE_BYTES]).await?;
+            while header[3] != HEADERS_FRAME_TYPE {
+                stream.read_exact(&mut header).await?;
+                stream
+                    .read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()])
+                    .await?;
+            }
+            call_started.notify_one();
+            io::Result::Ok(())
+        });
+        Box::pin(async { Ok(Box::new(client) as _) })
+    }
+}
+
+/// Every call has a token, for which the server refunds the handshake to the client's address.
+#[tokio::test(start_paused = true)]
+async fn a_handshake_that_outlasts_its_caller_is_followed_by_a_token() {
+    let (fixture, call_started) = (TestConsortium::new(4, 1), Arc::<Notify>::default());
+    let acceptor = Identity::new(&fixture.validator_keys[0]).build_api_server_config(None).into();
+    let config = ClientConfig {
+        connector: Arc::new(PausedServer(acceptor, call_started.clone())),
+        ..Default::default()
+    };
+    let signer = Arc::new(fixture.client_keys[0].clone());
+    let client = Client::new(Consortium::new(fixture.genesis), signer, config).unwrap();
+    client.select_validator(ValidatorIndex(0)).get_status().await.unwrap_err();
+    timeout(Duration::from_secs(60), call_started.notified()).await.unwrap();
 }

@@ -2,7 +2,7 @@
 //!
 //! | Limit | Counts |
 //! |---|---|
-//! | Per IP address, or IPv6 /64 | Handshakes whose caller has not proven a key |
+//! | Per IP address, or IPv6 /64 | Handshakes whose caller has not proven a key, minus those whose caller has |
 //! | In total | All handshakes. The addresses take turns |
 //!
 //! A handshake over a limit waits. A refusal would let one caller take every token of an address
@@ -76,9 +76,10 @@ impl HandshakeLimiter {
 }
 
 impl HandshakePermit {
-    /// Cancels the charge. Call it once the caller has proven a key.
+    /// Call it once the caller has proven a key. It cancels this charge and one more, because a caller
+    /// that dials twice in parallel abandons the slower handshake.
     pub fn refund_address(self) {
-        self.0.tokens.lock().return_tokens(1, self.0.created_at.elapsed());
+        self.0.tokens.lock().return_tokens(2, self.0.created_at.elapsed());
     }
 }
 
@@ -179,6 +180,15 @@ mod tests {
             assert!(delay < 4 * round_trip, "{delay:?}");
         };
         join_all((0..2000).map(connect_client)).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_proven_key_covers_one_abandoned_handshake() {
+        let limiter = HandshakeLimiter::default();
+        for _ in 0..2000 {
+            assert_eq!(wait_for_permit(&limiter, ADDRESS).await.1, Duration::ZERO);
+            wait_for_permit(&limiter, ADDRESS).await.0.refund_address();
+        }
     }
 
     #[tokio::test(start_paused = true)]
