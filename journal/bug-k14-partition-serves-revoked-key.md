@@ -1,4 +1,4 @@
-# K14: a validator that is cut off serves a revoked key (open)
+# K14: a validator that is cut off serves a revoked key
 
 **Found by** the model-made comparison of the documented limits with the promises.
 
@@ -17,3 +17,5 @@ A refusal during the catch-up after a partition was not built. It would end the 
 every reader of a lagging server.
 
 **Test.** `test_a_partitioned_validator_refuses_a_revoked_key` is expected to fail.
+
+[linearizable-reads.md](linearizable-reads.md) replaces this decision.

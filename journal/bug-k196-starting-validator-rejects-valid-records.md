@@ -21,3 +21,5 @@ registration, or until a new partition is detected.
 `test_only_a_server_that_hears_a_quorum_refuses_an_unknown_key_finally`.
 
 **Cost.** Without a quorum, a wrong key gets a retryable error that names it, instead of a final one.
+
+[linearizable-reads.md](linearizable-reads.md) replaces this decision.

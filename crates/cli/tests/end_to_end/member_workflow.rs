@@ -53,8 +53,11 @@ fn a_record_goes_from_keygen_to_a_verified_certificate() {
     assert_eq!(workspace.read_file("payload.txt"), workspace.read_file("payment.txt"));
     let error = workspace.run_failing_command(&format!("get {CLIENT} --position 1000"));
     assert_contains(&error, "no entry at position 1000");
-    let error = workspace.run_failing_command(&format!("get {AUDITOR} --request-id {UETR}"));
-    assert_contains(&error, &format!("no request {UETR}"));
+    let get = format!("get {AUDITOR} --request-id {UETR}");
+    assert_eq!(workspace.run_json_command(&get)["entry"], *entry);
+    let absent_id = kiravale_types::RequestId::generate();
+    let error = workspace.run_failing_command(&format!("get {AUDITOR} --request-id {absent_id}"));
+    assert_contains(&error, &format!("no request {absent_id}"));
     assert_contains(&workspace.run_failing_command("run --data-directory data-0"), "locked");
 
     // The client fails over when its member's validator is down.
