@@ -317,8 +317,9 @@ def test_a_row_never_depends_on_an_id_of_another_trade_or_submitter(
         timeline = client.get_timeline(trade_id, timeout_s=TIMEOUT_S)
     first, second, third = (certificate.entry for certificate in timeline.entries)
     assert [it.request.payload for it in [first, second, third]] == [b"a", b"c", b"d"]
-    envelope = first.request.envelope
-    assert second.request.envelope.after == compute_link(explicit_id, envelope.after)
+    # The first row of a trade has no predecessor, so its id alone orders the second.
+    assert [it.request.envelope.after for it in [first, second]] == [None, explicit_id]
+    assert_enforced_order([first, second, third], [])
 
 
 @pytest.mark.parametrize("is_other_ordered", [False, True])

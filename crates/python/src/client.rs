@@ -12,14 +12,14 @@ use kiravale_client::{
 use kiravale_types::encoding::{decode, encode, format_json, parse_json};
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
-    Genesis, Position, PublicKey, RequestId, RequestKey, SecretKey, ValidatorIndex,
-    ValidatorSetHistory,
+    Genesis, Position, PublicKey, RequestId, RequestKey, ValidatorIndex, ValidatorSetHistory,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::prelude::*;
 
 use crate::batch::submit_records;
 use crate::callbacks::{CallbackSigner, EvidenceQueue};
+use crate::key_signer::KeySigner;
 use crate::mailbox::{EventSender, Mailbox, Responder, Value};
 use crate::runtime::{Call, ClosedError, OwnerProcess, Runtime};
 use crate::subscription::Subscription;
@@ -74,7 +74,7 @@ impl Client {
         let consortium = Consortium::from_committee(genesis, committee);
         let mailbox = settings.callback_mailbox.as_ref();
         let callback_sender = mailbox.map(|it| it.get().create_sender()).unwrap_or_default();
-        let signer = settings.build_signer(&callback_sender);
+        let signer = settings.build_signer(callback_sender.clone())?;
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
         let runtime = Runtime::start_thread()?;
@@ -309,15 +309,12 @@ impl Drop for Client {
 }
 
 impl Settings<'_> {
-    fn build_signer(&self, sender: &EventSender) -> Arc<dyn Signer> {
-        match self.seed {
-            Some(seed) => Arc::new(SecretKey::from_seed(seed)),
-            None => Arc::new(CallbackSigner {
-                public_key: PublicKey(self.public_key),
-                sender: sender.clone(),
-                next_request_id: 0.into(),
-            }),
-        }
+    fn build_signer(&self, sender: EventSender) -> PyResult<Arc<dyn Signer>> {
+        let public_key = PublicKey(self.public_key);
+        Ok(match &self.seed {
+            Some(seed) => Arc::new(KeySigner::new(seed, public_key).map_err(build_value_error)?),
+            None => Arc::new(CallbackSigner { public_key, sender, next_request_id: 0.into() }),
+        })
     }
 
     fn build_config(&self, evidence: Arc<EvidenceQueue>) -> ClientConfig {

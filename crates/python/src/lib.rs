@@ -9,6 +9,7 @@
 mod batch;
 mod callbacks;
 mod client;
+mod key_signer;
 mod mailbox;
 mod runtime;
 mod subscription;

@@ -1,6 +1,7 @@
 """Converts between the SDK's types and the tuples of crates/python/src/values.rs."""
 
 import functools
+import itertools
 import json
 import struct
 from collections.abc import Iterable
@@ -11,7 +12,7 @@ from kiravale._arguments import build_type_error, check_bytes, check_text, check
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.encoding import decode_binary, decode_enum
-from kiravale.request import Entry, EntryKind, Record, Request
+from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
 
 EncodedRecord = tuple[bytes, int, str, bytes]
@@ -36,13 +37,8 @@ def encode_record(record: Record) -> EncodedRecord:
     )
 
 
-def decode_entry(encoded: EncodedEntry) -> Entry:
-    position, height, timestamp, request = encoded
-    return Entry(position, height, timestamp, Request.decode_bytes(request))
-
-
 def decode_entries(encoded: Iterable[EncodedEntry]) -> tuple[Entry, ...]:
-    return tuple(map(decode_entry, encoded))
+    return tuple(itertools.starmap(Entry.from_verified_bytes, encoded))
 
 
 @functools.lru_cache(maxsize=16)
@@ -55,10 +51,18 @@ def decode_optional_head(data: bytes | None) -> CertifiedHead | None:
     return None if data is None else decode_head(data)
 
 
+def split_digests(data: bytes) -> tuple[bytes, ...]:
+    return struct.unpack("32s" * (len(data) // 32), data)
+
+
+#: The paths of eight adjacent entries differ only in their first three digests.
+split_shared_digests = functools.lru_cache(maxsize=16)(split_digests)
+
+
 def decode_certificate(encoded: EncodedCertificate) -> CommitCertificate:
     entry, path, head = encoded
-    merkle_path = struct.unpack("32s" * (len(path) // 32), path)
-    return CommitCertificate(1, decode_entry(entry), merkle_path, decode_head(head))
+    merkle_path = split_digests(path[:96]) + split_shared_digests(path[96:])
+    return CommitCertificate(1, Entry.from_verified_bytes(*entry), merkle_path, decode_head(head))
 
 
 def decode_optional_certificate(encoded: EncodedCertificate | None) -> CommitCertificate | None:

@@ -3,12 +3,13 @@
 import base64
 import copy
 import enum
+import functools
 import secrets
 import struct
 import time
 from dataclasses import dataclass, field
 from hashlib import sha256
-from typing import Annotated, Self
+from typing import TYPE_CHECKING, Annotated, Self
 from uuid import UUID
 
 from kiravale._arguments import check_type
@@ -92,16 +93,14 @@ class Envelope:
     trade_id: str
     payload_length: U32
     payload_digest: Digest
-    encoding: bytes = field(init=False, repr=False, compare=False)
 
     def __post_init__(self) -> None:
+        _check_length("trade_id", len(encode_utf8(self.trade_id)), MAX_TRADE_ID_BYTES)
+        _check_length("payload", self.payload_length, MAX_PAYLOAD_BYTES)
+
+    @property
+    def encoding(self) -> bytes:
         trade_id = encode_utf8(self.trade_id)
-        for name, length, limit in [
-            ("trade_id", len(trade_id), MAX_TRADE_ID_BYTES),
-            ("payload", self.payload_length, MAX_PAYLOAD_BYTES),
-        ]:
-            if length > limit:
-                raise FormatError(f"{name} has {length} bytes, expected at most {limit}")
         encoding = _FIXED_FIELDS.pack(
             _ENVELOPE_VERSION,
             self.ledger_id,
@@ -112,8 +111,7 @@ class Envelope:
             self.payload_length,
             self.payload_digest,
         )
-        encoding += _encode_after(self.after)
-        object.__setattr__(self, "encoding", encoding + bytes([len(trade_id)]) + trade_id)
+        return encoding + _encode_after(self.after) + bytes([len(trade_id)]) + trade_id
 
     @classmethod
     def read_binary(cls, reader: ByteReader) -> Self:
@@ -123,7 +121,7 @@ class Envelope:
             raise FormatError(f"request version is {version}, expected {_ENVELOPE_VERSION}")
         after = UUID(bytes=reader.read_bytes(16)) if reader.read_flag() else None
         trade_id = decode_utf8(reader.read_bytes(reader.read_integer(1)))
-        request_id, kind = UUID(bytes=id_bytes), decode_enum(EntryKind, kind)
+        request_id, kind = UUID(bytes=id_bytes), _decode_kind(kind)
         return cls(ledger_id, client, request_id, expires_at, after, kind, trade_id, length, digest)
 
     def get_signing_message(self) -> bytes:
@@ -178,6 +176,16 @@ def compute_link(request_id: UUID, after: UUID | None) -> UUID:
     """Returns the `after` that requires an entry with both `request_id` and `after`."""
     digest = sha256(b"kiravale/link/v1\0" + request_id.bytes + _encode_after(after)).digest()
     return UUID(bytes=digest[:4] + b"labl\xfflnk" + digest[12:16])
+
+
+def _check_length(name: str, length: int, limit: int) -> None:
+    if length > limit:
+        raise FormatError(f"{name} has {length} bytes, expected at most {limit}")
+
+
+@functools.cache
+def _decode_kind(number: int) -> EntryKind:
+    return decode_enum(EntryKind, number)
 
 
 def _encode_after(after: UUID | None) -> bytes:
@@ -242,14 +250,40 @@ NestedEnvelope = Annotated[Envelope, _EnvelopeCodec()]
 NestedRequest = Annotated[Request, _RequestCodec()]
 
 
+class _DeferredRequest:
+    """Decodes the field `request` at its first use. Most callers of `submit` never read it."""
+
+    __slots__ = ("_request_bytes",)
+
+    # A type checker would accept every attribute name.
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name):
+            if name == "request" and (data := self._request_bytes):
+                object.__setattr__(self, name, Request.decode_bytes(data))
+                object.__setattr__(self, "_request_bytes", None)
+            return object.__getattribute__(self, name)
+
+
 @dataclass(frozen=True, slots=True)
-class Entry:
+class Entry(_DeferredRequest):
     """A recorded request, with the height and timestamp of its block."""
 
     position: U64
     height: U64
     timestamp: U64
     request: NestedRequest
+
+    @classmethod
+    def from_verified_bytes(
+        cls, position: int, height: int, timestamp: int, request: bytes
+    ) -> Self:
+        entry = object.__new__(cls)
+        object.__setattr__(entry, "position", position)
+        object.__setattr__(entry, "height", height)
+        object.__setattr__(entry, "timestamp", timestamp)
+        object.__setattr__(entry, "_request_bytes", request)
+        return entry
 
     def compute_leaf_hash(self) -> bytes:
         request = self.request
