@@ -11,6 +11,8 @@ from benchmark import generate_records, report_time
 from devnet import Devnet
 from kiravale import AsyncClient, ClientConfig, CommitCertificate, Record, Signer
 
+RECORD_COUNTS = {"small": 1_000, "large": 50_000}
+
 Submit = Callable[[AsyncClient, list[Record]], Coroutine[None, None, list[CommitCertificate]]]
 
 
@@ -52,7 +54,7 @@ def time_calls(devnet: Devnet, record_count: int) -> None:
         time_batch("sequential submit", 500, lambda records: list(map(client.submit, records)))
         time_batch("submit_many", record_count, client.submit_many)
         time_batch(
-            "submit_many, reading requests",
+            "submit_many and decoding",
             record_count,
             lambda records: [it for it in client.submit_many(records) if it.entry.request],
         )
@@ -73,13 +75,13 @@ def time_calls(devnet: Devnet, record_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--validators", type=int, default=4)
-    parser.add_argument("--records", type=int, default=50_000)
+    parser.add_argument("--inputs", choices=RECORD_COUNTS, default="large")
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
         Devnet(Path(directory), arguments.validators) as devnet,
     ):
-        time_calls(devnet, arguments.records)
+        time_calls(devnet, RECORD_COUNTS[arguments.inputs])
 
 
 if __name__ == "__main__":

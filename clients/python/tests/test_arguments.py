@@ -16,6 +16,7 @@ TYPE_ERRORS = {
     "client.submit(Record(kind, 'LC-1', 4))": "payload has type int",
     "Record(kind, 'LC-1', b'', str(uuid4()))": "request_id has type str, expected UUID",
     "client.submit_many(Record(kind, 'LC-1', b''))": "records has type Record",
+    "client.submit(Record(kind, 'LC-1', b'', after='x'))": "after has type str",
     "client.submit_many([None])": "record has type NoneType",
     "client.skip_failed_records(str(uuid4()))": "request_ids has type str",
     "client.get_outcome(str(uuid4()))": "request_id has type str",

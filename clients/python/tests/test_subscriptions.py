@@ -119,3 +119,12 @@ def test_a_waiting_iterator_logs_an_outage(
         proxy.reset_calls(lambda _: True)
         pool.submit(next, client.follow(0))
         wait_until(lambda: "no quorum of validators has answered" in caplog.text)
+
+
+def test_closing_an_iterator_ends_its_waiting_call(devnet: Devnet) -> None:
+    with ThreadPoolExecutor() as pool, devnet.open_client() as client:
+        entries = client.follow(1 << 40)
+        read = pool.submit(lambda: list(entries))
+        client.submit(build_record(), TIMEOUT_S)
+        entries.close()
+        assert read.result(TIMEOUT_S) == []

@@ -47,6 +47,9 @@ pub struct Record {
     pub trade_id: String,
     /// Opaque content, at most [`kiravale_types::limits::MAX_PAYLOAD_BYTES`].
     pub payload: Bytes,
+    /// The id of a record of the same member that must precede this one, whichever client submits it.
+    /// Until that is recorded this one is retried, and may expire. Ordered mode does not allow it.
+    pub after: Option<RequestId>,
 }
 
 struct Shared {
@@ -64,12 +67,17 @@ impl Record {
     /// Returns a record with a new UUIDv7 as its id.
     pub fn new(kind: EntryKind, trade_id: impl Into<String>, payload: impl Into<Bytes>) -> Self {
         let request_id = RequestId::generate();
-        Self { request_id, kind, trade_id: trade_id.into(), payload: payload.into() }
+        Self { request_id, kind, trade_id: trade_id.into(), payload: payload.into(), after: None }
     }
 
     /// Replaces the id with the member's own UUID, such as a payment's UETR.
     pub fn with_request_id(self, request_id: impl Into<RequestId>) -> Self {
         Self { request_id: request_id.into(), ..self }
+    }
+
+    /// Sets [`Record::after`].
+    pub fn with_after(self, predecessor: impl Into<RequestId>) -> Self {
+        Self { after: Some(predecessor.into()), ..self }
     }
 }
 
@@ -304,7 +312,8 @@ impl Client {
 
     /// Streams every entry from `start` exactly once and in order, or with `None` only heads. It
     /// changes validators when one fails, lies or withholds. It ends only with
-    /// [`Error::Unauthenticated`], once a quorum refuses the key.
+    /// [`Error::Unauthenticated`], once a quorum refuses the key, or with [`Error::Signer`], once it
+    /// has needed a token for 60 s.
     pub fn follow(&self, start: Option<Position>) -> BoxStream<'static, Result<EntryRange, Error>> {
         self.0.reader.clone().follow(start, Arc::default())
     }
@@ -344,15 +353,23 @@ impl Client {
         dependency: Dependency,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
-        let Record { request_id, kind, trade_id, payload } = record;
+        let Record { request_id, kind, trade_id, payload, after } = record;
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
-        let after = dependency.after;
+        let after = match after {
+            None => dependency.after,
+            Some(_) if config.is_ordered || dependency.after.is_some() => {
+                return Err(Error::After("ordered mode sets it to the previous record"));
+            }
+            Some(id) if id == request_id => return Err(Error::After("it equals request_id")),
+            Some(id) if id.is_label() => return Err(Error::After("it has the form of a label")),
+            after => after,
+        };
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         consortium.check_author(signer.get_public_key(), kind)?;
         kind.check_trade_id(&content.trade_id)?;
         let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
-        dependency.sign_request(&**signer, envelope, &content.payload).await
+        Dependency { after, ..dependency }.sign_request(&**signer, envelope, &content.payload).await
     }
 
     fn queue_job(&self, request: Request, permit: OwnedSemaphorePermit) -> Submission {

@@ -28,6 +28,9 @@ pub enum Error {
     /// The request never commits: only validators author its kind.
     #[error("kind {0:?} is a system kind")]
     SystemKind(EntryKind),
+    /// The request never commits: [`crate::Record::after`] cannot take effect.
+    #[error("invalid `after`: {0}")]
+    After(&'static str),
     /// The request never commits: this certificate holds its id with other content (R2).
     #[error("request id is already recorded with other content at position {}", .0.entry.position)]
     Conflict(Box<CommitCertificate>),

@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use kiravale_client::{Client, Error, OutageEvent, SubscriptionFilter, SubscriptionUpdate};
 use kiravale_types::Position;
 use pyo3::prelude::*;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 use crate::mailbox::Responder;
 use crate::runtime::{Call, Runtime};
@@ -28,6 +28,8 @@ struct State {
     /// `None` before the first read and after an error.
     updates: Option<BoxStream<'static, Result<SubscriptionUpdate, Error>>>,
     outages: BoxStream<'static, OutageEvent>,
+    /// Its sender is dropped by `close`, which so ends a call that is waiting.
+    close_receiver: watch::Receiver<()>,
     update_count: u64,
     last_update: SubscriptionUpdate,
 }
@@ -48,10 +50,23 @@ impl Subscription {
     ) -> Self {
         let last_update = SubscriptionUpdate { entries: Vec::new(), next_position: start };
         let outages = client.watch_outages().fuse().boxed();
-        let state = State { client, filter, outages, updates: None, update_count: 0, last_update };
+        let (close_sender, close_receiver) = watch::channel(());
+        let state = State {
+            client,
+            filter,
+            outages,
+            close_receiver,
+            updates: None,
+            update_count: 0,
+            last_update,
+        };
         let owned_state = Arc::new(Mutex::new(state));
         let state = Arc::downgrade(&owned_state);
-        Self { state, owner: runtime.spawn_call(pending().map(|()| drop(owned_state)).boxed()) }
+        Self {
+            state,
+            owner: runtime
+                .spawn_call(pending().map(|()| drop((owned_state, close_sender))).boxed()),
+        }
     }
 
     /// Sends the update with `index`, which is kept until a call asks for the next one. Each progress
@@ -82,6 +97,7 @@ impl State {
                     Some(Ok(update)) if update.next_position == start => {}
                     result => break result.unwrap_or(Err(Error::Closed)),
                 },
+                _ = self.close_receiver.changed() => break Err(Error::Closed),
                 Some(event) = self.outages.next() => responder.send_progress(event.to_string()),
             }
         };

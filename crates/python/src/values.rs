@@ -16,19 +16,24 @@ pub type EncodedCertificate = (EncodedEntry, Vec<u8>, Vec<u8>);
 /// The name of a class in `kiravale.errors`, the message, and the certificate of a conflict.
 type EncodedError = (&'static str, String, Option<EncodedCertificate>);
 
-/// A record that is extracted from a tuple of its request id, kind, trade id and payload.
+/// A record that is extracted from a tuple of its request id, kind, trade id, payload and `after`.
 pub struct RecordArgument(pub Record);
 
 impl<'py> FromPyObject<'_, 'py> for RecordArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (request_id, kind, trade_id, payload): (_, _, String, Bound<'py, PyBytes>) =
-            object.extract()?;
+        let (request_id, kind, trade_id, payload, after): (
+            _,
+            _,
+            _,
+            Bound<'py, PyBytes>,
+            Option<_>,
+        ) = object.extract()?;
         // Without the copy, the client's thread would hold a Python object.
         let payload = Bytes::copy_from_slice(payload.as_bytes());
         let (request_id, kind) = (RequestId(request_id), decode_kind(kind)?);
-        Ok(Self(Record { request_id, kind, trade_id, payload }))
+        Ok(Self(Record { request_id, kind, trade_id, payload, after: after.map(RequestId) }))
     }
 }
 
@@ -67,9 +72,11 @@ pub fn encode_error(error: Error) -> EncodedError {
         Error::NotAuthor(_)
         | Error::Unauthenticated { .. }
         | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => "UnauthorizedError",
-        Error::Invalid(_) | Error::SystemKind(_) | Error::Filter(_) | Error::Rejected { .. } => {
-            "FormatError"
-        }
+        Error::Invalid(_)
+        | Error::After(_)
+        | Error::SystemKind(_)
+        | Error::Filter(_)
+        | Error::Rejected { .. } => "FormatError",
         Error::Expired | Error::ClockBehind(_) => "ExpiredError",
         Error::PredecessorFailed => "PredecessorFailedError",
         Error::EvidenceRejected { .. } => "VerificationError",

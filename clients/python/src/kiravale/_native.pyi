@@ -6,8 +6,8 @@ __all__ = ["Call", "Client", "Mailbox", "SigningRequest", "Subscription"]
 
 #: The mailbox that receives the events of a call, and their id.
 _Responder: TypeAlias = tuple[Mailbox, int]
-#: The request id, kind, trade id and payload.
-_Record: TypeAlias = tuple[bytes, int, str, bytes]
+#: The request id, kind, trade id, payload and `after`.
+_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None]
 
 @type_check_only
 class _Settings(TypedDict):

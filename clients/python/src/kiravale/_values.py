@@ -6,6 +6,7 @@ import json
 import struct
 from collections.abc import Iterable
 from types import SimpleNamespace
+from uuid import UUID
 
 from kiravale import errors
 from kiravale._arguments import build_type_error, check_bytes, check_text, check_type
@@ -15,7 +16,7 @@ from kiravale.encoding import decode_binary, decode_enum
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
 
-EncodedRecord = tuple[bytes, int, str, bytes]
+EncodedRecord = tuple[bytes, int, str, bytes, bytes | None]
 EncodedEntry = tuple[int, int, int, bytes]
 EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
 
@@ -34,6 +35,7 @@ def encode_record(record: Record) -> EncodedRecord:
         encode_kind(record.kind),
         check_text("trade_id", record.trade_id),
         check_bytes("payload", record.payload),
+        None if record.after is None else check_type("after", record.after, UUID).bytes,
     )
 
 

@@ -74,6 +74,8 @@ class Record:
     trade_id: str
     payload: bytes
     request_id: UUID = field(default_factory=generate_request_id)
+    #: The id of a record of the same member that must precede this one. Not for ordered mode.
+    after: UUID | None = None
 
     def __post_init__(self) -> None:
         # A submission checks the other fields, and needs the id to list the record as failed.

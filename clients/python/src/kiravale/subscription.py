@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 from kiravale import _native
 from kiravale._blocking import compute_deadline, run_operation
 from kiravale._operations import Operation, Session
+from kiravale.errors import ClosedError
 from kiravale.results import SubscriptionUpdate
 
 T = TypeVar("T")
@@ -57,7 +58,11 @@ class Subscription(Iterator[T]):
             for item in items:
                 return item
             operation, deadline = cursor.request_update(index), compute_deadline(self._timeout_s)
-            cursor.store_update(index, run_operation(cursor.session, operation, deadline))
+            try:
+                cursor.store_update(index, run_operation(cursor.session, operation, deadline))
+            except ClosedError:
+                if not cursor.is_closed:
+                    raise
         raise StopIteration
 
     def close(self) -> None:
@@ -80,7 +85,11 @@ class AsyncSubscription(AsyncIterator[T]):
             index, items = cursor.state
             for item in items:
                 return item
-            cursor.store_update(index, await self._run_operation(cursor.request_update(index)))
+            try:
+                cursor.store_update(index, await self._run_operation(cursor.request_update(index)))
+            except ClosedError:
+                if not cursor.is_closed:
+                    raise
         raise StopAsyncIteration
 
     async def aclose(self) -> None:

@@ -44,7 +44,7 @@ fn create_client(workspace: &Workspace, signer: impl Signer + 'static) -> Client
 }
 
 fn sign_request(client: &Client, key: &SecretKey, expires_at: Timestamp) -> Request {
-    let Record { request_id, kind, trade_id, payload } =
+    let Record { request_id, kind, trade_id, payload, .. } =
         Record::new(EntryKind::PaymentRelease, "LC-1", "paid");
     let content = RequestContent { request_id, expires_at, after: None, kind, trade_id, payload };
     let ledger_id = *client.get_consortium().get_committee().get_ledger_id();

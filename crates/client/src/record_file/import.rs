@@ -76,7 +76,7 @@ impl Import {
 
     /// Adds the next row of a [`super::RecordReader`] that has this import's id.
     pub fn add_row(&mut self, Row { record, has_derived_id, is_text, .. }: &Row) {
-        let Record { request_id, kind, trade_id, payload } = record;
+        let Record { request_id, kind, trade_id, payload, .. } = record;
         // A derived id already covers the content.
         let content = (!has_derived_id).then(|| hash_content(*kind, trade_id, payload, *is_text));
         let digest = Digest::hash_value("kiravale/import-summand/v1", &(request_id, content));

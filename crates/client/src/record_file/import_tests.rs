@@ -19,7 +19,7 @@ fn read_import(name: &str, rows: &[Value]) -> (Import, Vec<Row>) {
 }
 
 fn sign_opening_record(fixture: &TestConsortium, import: &Import) -> Request {
-    let (Record { request_id, kind, trade_id, payload }, label) = import.build_opening_record();
+    let (Record { request_id, kind, trade_id, payload, .. }, label) = import.build_opening_record();
     let (after, content) = (Some(label), TestConsortium::build_content(0, b""));
     fixture
         .sign_request(0, &RequestContent { request_id, kind, trade_id, payload, after, ..content })

@@ -177,7 +177,7 @@ impl<R: BufRead> RecordReader<R> {
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
-        let record = Record { request_id, kind, trade_id, payload: payload.into() };
+        let record = Record { request_id, kind, trade_id, payload: payload.into(), after: None };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
     }
 

@@ -22,7 +22,7 @@ impl GovernanceSubmitter {
 
     /// Like [`Client::submit_governance`], with a lifetime that starts at the ledger time.
     pub async fn submit_entry(&self, entry: &GovernanceEntry) -> Result<CommitCertificate, Error> {
-        let Record { request_id, kind, trade_id, payload } =
+        let Record { request_id, kind, trade_id, payload, .. } =
             Record::new(EntryKind::Governance, "", entry.encode());
         let expires_at =
             self.read_ledger_time().saturating_add(ClientConfig::default().request_lifetime);
