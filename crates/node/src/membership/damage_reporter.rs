@@ -23,7 +23,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUIET_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_DEFERRAL_COUNT: u32 = 10;
 
-/// It outlives the validator's instances.
+/// It outlives disk failures.
 pub(crate) struct DamageReporter {
     pub log: DamageLog,
     file: Arc<HistoryFile>,

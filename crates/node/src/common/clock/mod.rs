@@ -40,7 +40,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The file is rewritten once the origin has moved by this much.
 const MAX_UNSTORED_CHANGE_MS: u64 = 1_000;
 
-/// The clock of one validator. It outlives its instances.
+/// The clock of one validator. It outlives disk failures.
 pub struct WallClock {
     filter: Mutex<StepFilter>,
     /// `ledger_time_offset_s` of the configuration.
