@@ -585,6 +585,7 @@ components:
         version: { type: string, description: The version of its software }
         suspended: { type: array, items: { $ref: "#/components/schemas/ValidatorIndex" } }
         convictions: { type: array, items: { type: object } }
+        replica_convictions: { type: array, items: { type: object } }
         blockers: { type: array, items: { type: object } }
         peers:
           type: array

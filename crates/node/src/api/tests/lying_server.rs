@@ -132,6 +132,7 @@ impl Ledger for LyingService {
     ) -> Result<Response<v1::LookupResponse>> {
         if let Some(Tampering::OtherClient(key)) = self.get_tampering() {
             call.get_mut().client = Bytes::copy_from_slice(&key.0);
+            call.get_mut().member = None;
         }
         self.honest.get_outcome(call).await
     }
