@@ -102,6 +102,8 @@ impl ValidatorClient {
     ) -> Result<EntryRange, Error> {
         let mut verifier = self.build_read_verifier();
         let recent_head = verifier.encode_recent_head();
+        // A head alone is no absence.
+        let allow_stale = allow_stale && max_count > 0;
         let message =
             v1::ReadRangeRequest { start_position: start.0, max_count, recent_head, allow_stale };
         let response = self.call(|mut stub| async move { stub.read_range(message).await }).await?;

@@ -96,6 +96,8 @@ async fn a_key_whose_registration_is_voted_but_not_stored_is_not_refused() {
 async fn unknown_keys_cause_one_linearizable_read_per_second() {
     let started_at = Instant::now();
     let cluster = start_with_lease(0).await;
+    // Otherwise each validator makes one read at its start. No task has run yet.
+    cluster.ledger.get_syncer().confirm_height(Height(0));
     for _ in 0..3 {
         let keys = [(); 50].map(|()| SecretKey::generate());
         join_all(keys.iter().map(|key| is_refusal_final(&cluster, key))).await;
