@@ -23,3 +23,23 @@ row, as when every row has an id. Leaving that import unbound would keep K335: t
 So only that case gets a marker record.
 
 A conflict of an explicit id still fails only its row. The label has 88 bits, and only the member's own keys can produce a collision.
+
+**Cost.** Release builds, four validators on one machine with a load average of 60, four alternating runs of each:
+
+| File | 0.3.0 | With `--import-id` |
+|---|---|---|
+| 100,000 rows of 500 bytes | 2.47, 2.63, 2.73, 4.06 s | 2.42, 2.50, 2.67, 3.60 s |
+| 2 rows | 21, 23, 29, 52 ms | 40, 40, 44, 48 ms |
+
+The opening record costs one more commit. A run that records it needs no look-up of its derived ids.
+
+**Adapted reproductions.** These model-made scripts pass with an `--import-id` added to each file:
+
+| Area | Scripts |
+|---|---|
+| `commands` | `blocked_output_ignores_signals`, `concurrent_files_time_out`, `concurrent_runs_both_count_new`, `export_fails_at_set_change`, `export_fails_on_office_link`, `export_fails_on_read_budget`, `follower_stalls_on_slow_link`, `rerun_lookup_never_completes`, `stdin_reopened`. `identical_file_records_nothing` and `line_end_change_records_twice` now also require the exit statuses |
+| `governance` | `compare_accuses_honest_validator`, `member_keys_block_all_reads`, `missing_set_file_truncates_ledger`, `set_change_aborts_export` |
+| `operations` | `backup_reports_damaged_copy_verified` |
+| `storage` | The 11 that call `submit_records` of `storage_support`. They ran before the ledger had a manifest |
+
+`sdk_load` of the black-box check is adapted in the same way, and was not run.
