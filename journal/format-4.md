@@ -53,7 +53,7 @@ new member has no id until its seal, so links name a candidate by its key.
 | reassign stream | `stream_id`, `expected_version: u64`, writers | |
 
 By rule 5, no bucket is charged before the first block of protocol 4. That block must therefore be recognizable in the ledger: it is the first with
-a seal of version 2, or with an input of a later layout.
+a seal of version 2, or with an input of a later layout. Neither exists yet: a batch of version 2 leaves no trace in a stored block.
 
 ## Seals
 

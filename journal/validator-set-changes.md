@@ -11,7 +11,7 @@ the core, the transport and the API held vectors indexed by validator, sized onc
 |---|---|---|
 | A mutable committee in every module | Every per-validator vector, queue and timer needs a resize rule, on the hot path, for an event that happens a few times a year | Rejected without building it |
 | Stable indexes with holes | Quorum arithmetic, certificates and every outside verifier must skip holes | Rejected |
-| One instance per set, rebuilt in process from its disk | A pause, and closed client connections. It reuses the restart path that the fault tests already cover | Chosen |
+| One instance per set, rebuilt in process from its disk | A pause, and closed client connections. It reuses the restart path that the fault tests already cover | Chosen, and replaced in 0.4.0 (`live-set-change.md`) |
 
 The state after the seal keeps the outgoing set's indexes, and only the next instance renumbers it.
 The first draft renumbered in `apply_block`, where the old core would have indexed a shorter vector

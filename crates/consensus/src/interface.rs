@@ -94,8 +94,8 @@ pub enum Event {
     Evidence(Arc<Evidence>),
     /// A challenge of a peer has ended (T4).
     ChallengeFinished {
-        /// The peer.
-        peer: ValidatorIndex,
+        /// The peer's key. A challenge can outlast the validator set.
+        peer: PublicKey,
         /// The positions that it served, or failed to serve.
         range: PositionRange,
         /// False after wrong bytes or repeated refusal.

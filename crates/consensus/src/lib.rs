@@ -49,5 +49,5 @@ pub use record::{LogError, Record, StateRecord, create_replay_filter, decode_log
 pub use recovery::{
     ReconstructionError, has_completed_start, is_state_lost, reconstruct_log, verify_logged_message,
 };
-pub use route::{RelayHeader, Route, decode_lane_frame};
+pub use route::{RelayHeader, Route};
 pub use validator::{CoreMetrics, Validator};

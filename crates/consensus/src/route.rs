@@ -4,8 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
 use kiravale_types::{
-    Batch, BatchId, Committee, DecodeError, RelayAssignment, Signature, Signed, ValidatorIndex,
-    ValidatorSet,
+    Batch, BatchId, Committee, RelayAssignment, Signature, Signed, ValidatorIndex, ValidatorSet,
 };
 
 use crate::{Event, ValidatorKey};
@@ -83,13 +82,4 @@ impl Route {
             }
         }
     }
-}
-
-/// Returns the event for a frame of [`Route::encode_frame`] that `peer` sent.
-pub fn decode_lane_frame(peer: ValidatorIndex, frame: Bytes) -> Result<Event, DecodeError> {
-    let Some(mut remainder) = frame.strip_prefix(&[RELAY_TAG]) else {
-        return Ok(Event::Batch(peer, Batch::parse(frame)?));
-    };
-    let header = RelayHeader::deserialize_reader(&mut remainder)?;
-    Ok(Event::RelayedBatch(peer, Batch::parse(frame.slice_ref(remainder))?, header))
 }

@@ -66,6 +66,14 @@ fn fixed_seeds_pass_with_live_set_changes_and_planned_stops() {
     }
 }
 
+/// G4: in these runs a challenge or a connection is reported after the set has shrunk.
+#[test]
+fn queued_events_outlast_a_removal() {
+    for seed in [4_294_967_443, 4_294_968_352, 8_589_935_210] {
+        assert_no_failure(&run_campaign(seed..seed + 1, None, 1));
+    }
+}
+
 #[test]
 fn merged_reports_equal_the_report_of_one_campaign() {
     let mut merged = run_campaign(1..4, None, 1);

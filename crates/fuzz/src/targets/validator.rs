@@ -101,7 +101,9 @@ impl PeerFrameTarget {
 impl Target for PeerFrameTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let messages = samples::build_messages(1).into_iter();
-        let messages = messages.map(|message| (Channel::Control, encode(&message)));
+        let messages = messages.map(|message| {
+            (Channel::Control, message.encode_frame(&samples::CONSORTIUM.committee).to_vec())
+        });
         let batch = samples::sign_batch(0, &[samples::sign_request(0)]).as_bytes().to_vec();
         let (ledger, _directory) = samples::create_ledger(1);
         let range = ledger.get_reader().export_range(0, 1).unwrap().unwrap();

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use kiravale_consensus::{Event, LinkEvent, Message, RefusalReason, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::status::{BlockerReason, CatchUpProgress};
-use kiravale_types::{Request, ValidatorIndex, ValidatorSet};
+use kiravale_types::{PublicKey, Request, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
@@ -127,7 +127,7 @@ impl CoreHandle {
     }
 
     /// Reports that `peer` served `positions` correctly, or failed to (T4).
-    pub fn report_challenge(&self, peer: ValidatorIndex, positions: Range<u64>, is_passed: bool) {
+    pub fn report_challenge(&self, peer: PublicKey, positions: Range<u64>, is_passed: bool) {
         self.push_event(Event::ChallengeFinished { peer, range: positions.into(), is_passed });
     }
 

@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use kiravale_client::{Client, ClientConfig, Consortium, Error, ReadObserver};
 use kiravale_consensus::{Phase, Status};
 use kiravale_types::evidence::Evidence;
-use kiravale_types::{Position, SecretKey, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Committee, Position, SecretKey, ValidatorIndex, ValidatorSet};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -27,6 +27,7 @@ const MAX_REFUSAL_COUNT: usize = 4;
 const MAX_RANDOM_ENTRY_COUNT: u64 = 64;
 
 struct Challenger {
+    committee: Arc<Committee>,
     client: Client,
     core: CoreHandle,
 }
@@ -41,7 +42,8 @@ pub(crate) async fn challenge_peers(
     key: SecretKey,
     core: CoreHandle,
 ) {
-    let mut peers: Vec<_> = consortium.get_committee().iter_validators().collect();
+    let committee = consortium.get_committee().clone();
+    let mut peers: Vec<_> = committee.iter_validators().collect();
     peers.retain(|&peer| peer != own_index);
     let read_observer = Some(Arc::new(EvidenceForwarder(core.clone())) as _);
     let config = ClientConfig {
@@ -51,7 +53,7 @@ pub(crate) async fn challenge_peers(
         ..ClientConfig::default()
     };
     let challenger = match Client::new(consortium, Arc::new(key), config) {
-        Ok(client) => Challenger { client, core },
+        Ok(client) => Challenger { committee, client, core },
         Err(error) => return tracing::error!(%error, "cannot challenge peers"),
     };
     let (mut rotation, mut busy_peers) = (Vec::new(), ValidatorSet::default());
@@ -88,6 +90,7 @@ impl Challenger {
     /// Reads a prefix of `positions` from `peer`, reports the result, and returns `peer`.
     async fn challenge_peer(&self, peer: ValidatorIndex, positions: Range<u64>) -> ValidatorIndex {
         let client = self.client.select_validator(peer);
+        let key = self.committee.get_validators()[peer.as_usize()].validator.public_key;
         let count = (positions.end - positions.start).try_into().unwrap_or(u32::MAX);
         for attempt in 1..=MAX_REFUSAL_COUNT {
             let read = client.read_range(Position(positions.start), count);
@@ -100,14 +103,14 @@ impl Challenger {
             match result {
                 Ok(Ok(range)) if !range.entries.is_empty() => {
                     let end = positions.start + range.entries.len() as u64;
-                    self.core.report_challenge(peer, positions.start..end, true);
+                    self.core.report_challenge(key, positions.start..end, true);
                     // The status must show the result before the next required range is chosen.
                     sleep(RETRY_INTERVAL / 10).await;
                     break;
                 }
                 Ok(Err(error)) if is_wrong => {
                     tracing::warn!(%error, "a peer failed a challenge");
-                    self.core.report_challenge(peer, positions.clone(), false);
+                    self.core.report_challenge(key, positions.clone(), false);
                     sleep(RETRY_INTERVAL).await;
                     break;
                 }
@@ -115,7 +118,7 @@ impl Challenger {
                 _ if !is_challengeable(&self.core.get_status(), peer) => break,
                 _ if attempt == MAX_REFUSAL_COUNT => {
                     tracing::info!(%peer, ?positions, "a peer refused a challenge repeatedly");
-                    self.core.report_challenge(peer, positions.clone(), false);
+                    self.core.report_challenge(key, positions.clone(), false);
                 }
                 _ => sleep(RETRY_INTERVAL * attempt as u32).await,
             }

@@ -49,7 +49,7 @@ impl Cluster {
                 {
                     let is_passed =
                         !server.disk.is_ledger_damaged && !server.is_serving_false_history;
-                    let peer = index;
+                    let peer = set.find_key(server.index).expect("`server` is in `set`");
                     self.push_event(node, Event::ChallengeFinished { peer, range, is_passed });
                 }
             }

@@ -130,7 +130,6 @@ impl Process {
         self.adversary.enter_next_set(self.validator.get_config());
         self.membership = Membership { set, own_index: self.validator.get_config().own_index };
         self.seen_offenses = SeenOffenses::default();
-        self.events.retain(|event| !matches!(event, Event::ChallengeFinished { .. }));
         true
     }
 

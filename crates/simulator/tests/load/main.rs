@@ -3,6 +3,7 @@
 mod coalitions;
 mod known_issues;
 mod overload;
+mod rotation;
 mod search;
 
 use std::path::{Path, PathBuf};

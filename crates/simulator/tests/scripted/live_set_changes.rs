@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Action, Message, Phase, Record, StateRecord};
+use kiravale_consensus::{Action, Event, Message, Phase, Record, StateRecord};
 use kiravale_simulator::{Disk, LinkFaults, NodeId, Payload, Violation};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
-use kiravale_types::{Batch, BatchHeader, Digest, Incarnation, MemberId, VoteKind};
+use kiravale_types::{
+    Batch, BatchHeader, Digest, Incarnation, MemberId, Request, ValidatorIndex, VoteKind,
+};
 
 use crate::governance::{pass_action, wait_for_set};
 use crate::script::{Outcome, Script, has_kind, run_bft, run_with_seed, run_with_settings};
@@ -258,43 +260,93 @@ fn new_key_votes_only_once_its_log_identity_is_known() {
     });
 }
 
-/// Releases up to 0.3.0 logged batches of version 1, which name the owner by its index.
-#[test]
-fn logged_block_with_an_indexed_batch_completes_where_index_and_member_id_differ() {
+/// Signs a batch with the key of `node`. Its header names `owner`, which is an index in version 1.
+fn sign_first_batch(
+    script: &Script,
+    node: NodeId,
+    (version, owner): (u8, u16),
+    request: &Request,
+) -> Batch {
+    let header = BatchHeader {
+        owner: MemberId(owner),
+        incarnation: Incarnation::default(),
+        sequence: 0,
+        parent: Digest::ZERO,
+        clearance_head: Digest::ZERO,
+    };
+    let consortium = script.get_consortium();
+    let (ledger_id, key) = (consortium.committee.get_ledger_id(), &consortium.validator_keys[node]);
+    let signed = Batch::sign(header, std::slice::from_ref(request), ledger_id, key);
+    Batch::parse([&[version], &signed.as_bytes()[1..]].concat().into()).unwrap()
+}
+
+/// Runs `script` in a set whose indexes are one below the member ids.
+fn run_shifted(script: impl Fn(&mut Script) -> Outcome) {
     run_with_settings(
         5,
         |settings| settings.parameters.pin_bft_mode = true,
-        |script| {
-            let (nodes, owner, index) = ([1, 2, 3, 4], 3, 2);
-            pass_action(script, build_removal(script, 0), &[1])?;
-            wait_for_set(script, &nodes, 1)?;
-            let header = BatchHeader {
-                owner: MemberId(index),
-                incarnation: Incarnation::default(),
-                sequence: 0,
-                parent: Digest::ZERO,
-                clearance_head: Digest::ZERO,
-            };
-            let (request, consortium) = (script.create_request(), script.get_consortium());
-            let signed = Batch::sign(
-                header,
-                std::slice::from_ref(&request),
-                consortium.committee.get_ledger_id(),
-                &consortium.validator_keys[owner],
-            );
-            let batch = Batch::parse([&[1], &signed.as_bytes()[1..]].concat().into()).unwrap();
-            script.drop_packets(|packet| has_kind(packet, VoteKind::Finalize));
-            script.inject_payload(owner, &[1, 2, 4], Payload::Batch(batch));
-            script.wait_until("the block is notarized", |it| {
-                nodes.iter().all(|&node| it.read_status(node).view.0 > 2)
-            })?;
-
-            script.restart_after_power_loss(&nodes, Duration::from_secs(1))?;
-            script.drop_packets(|packet| packet.get_message().is_none());
-            nodes.iter().try_for_each(|&node| script.wait_for_phase(node, Phase::Voting))?;
-            script.wait_until("the logged block commits", |it| {
-                nodes.iter().all(|&node| it.find_position(node, &request.get_key()).is_some())
-            })
+        |cluster| {
+            pass_action(cluster, build_removal(cluster, 0), &[1])?;
+            wait_for_set(cluster, &[1, 2, 3, 4], 1)?;
+            script(cluster)
         },
     );
+}
+
+/// The version is not signed. Under version 1, a batch of member 3 names the lane of member 4.
+#[test]
+fn changed_batch_version_neither_moves_nor_blocks_a_batch() {
+    run_shifted(|script| {
+        let request = script.create_request();
+        let [changed, original] =
+            [1, 2].map(|version| sign_first_batch(script, 3, (version, 3), &request));
+        script.push_event(1, Event::Batch(ValidatorIndex(3), changed));
+        script.run_for_ms(1000)?;
+        assert_eq!(
+            (script.count_branch("batch_invalid"), script.find_position(1, &request.get_key())),
+            (1, None)
+        );
+        for node in [1, 2, 4] {
+            script.push_event(node, Event::Batch(ValidatorIndex(2), original.clone()));
+        }
+        script.wait_until("the original commits", |it| {
+            it.find_position(1, &request.get_key()).is_some()
+        })
+    });
+}
+
+/// Open bug (K450): evidence needs two batches with one `owner`.
+#[test]
+#[should_panic(expected = "timeout while waiting until the owner is flagged")]
+fn conflicting_batches_of_two_versions_flag_their_owner() {
+    run_shifted(|script| {
+        for name in [(1, 2), (2, 3)] {
+            let request = script.create_request();
+            let batch = sign_first_batch(script, 3, name, &request);
+            script.inject_payload(3, &[1, 2, 4], Payload::Batch(batch));
+        }
+        script.wait_until("the owner is flagged", |it| !it.read_state(1).get_flagged().is_empty())
+    });
+}
+
+/// Releases up to 0.3.0 logged batches of version 1, which name the owner by its index.
+#[test]
+fn logged_block_with_an_indexed_batch_completes_where_index_and_member_id_differ() {
+    run_shifted(|script| {
+        let (nodes, owner, index) = ([1, 2, 3, 4], 3, 2);
+        let request = script.create_request();
+        let batch = sign_first_batch(script, owner, (1, index), &request);
+        script.drop_packets(|packet| has_kind(packet, VoteKind::Finalize));
+        script.inject_payload(owner, &[1, 2, 4], Payload::Batch(batch));
+        script.wait_until("the block is notarized", |it| {
+            nodes.iter().all(|&node| it.read_status(node).view.0 > 2)
+        })?;
+
+        script.restart_after_power_loss(&nodes, Duration::from_secs(1))?;
+        script.drop_packets(|packet| packet.get_message().is_none());
+        nodes.iter().try_for_each(|&node| script.wait_for_phase(node, Phase::Voting))?;
+        script.wait_until("the logged block commits", |it| {
+            nodes.iter().all(|&node| it.find_position(node, &request.get_key()).is_some())
+        })
+    });
 }

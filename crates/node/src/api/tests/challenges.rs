@@ -40,6 +40,7 @@ async fn only_wrong_bytes_and_repeated_refusal_fail_a_challenge() {
             for queued in core.inbox.take_all(Some(Instant::now())).unwrap() {
                 match queued.event {
                     Event::ChallengeFinished { peer, range, is_passed } => {
+                        let peer = cluster.fixture.committee.find_validator(&peer).unwrap();
                         assert_eq!(range, (2..5).into());
                         assert_eq!(is_passed, peer.0 == 1, "validator {peer}");
                         results.entry(peer.0).or_insert(started_at.elapsed());

@@ -180,7 +180,8 @@ fn failed_challenge_blocks_ready_and_flags_nobody() {
         let [a, b, z, c] = script.assign_roles();
         script.set_serving_false_history(z, true);
         for node in [a, b] {
-            let (peer, range) = (to_index(z), (0..1).into());
+            let (peer, range) =
+                (script.get_consortium().validator_keys[z].get_public_key(), (0..1).into());
             script.push_event(node, Event::ChallengeFinished { peer, range, is_passed: false });
         }
         script.run_for(HOLD_DURATION)?;
