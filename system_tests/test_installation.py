@@ -112,4 +112,5 @@ def test_the_package_installs_runs_and_restores_a_validator(
         assert count_rejoin_entries() > rejoin_count
 
     host.run_script("apt purge kiravale; test ! -e /usr/bin/kiravale")
-    assert (host.root / "var/lib/kiravale/validator.key").exists()
+    assert (host.root / "var/lib/kiravale/validator.key").is_symlink()
+    assert (host.root / "etc/kiravale/keys/validator.key").exists()

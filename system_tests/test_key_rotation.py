@@ -141,3 +141,30 @@ def test_a_restore_takes_the_key_succession_of_its_own_key(new_devnet: Devnet) -
         devnet.run_script(f"kiravale restore --backup backup {options}")
     devnet.run_script(f"cmp {path}/key-succession new-3/key-succession")
     assert not (devnet.working_directory / "new-2/key-succession").exists()
+
+
+def test_a_replaced_storage_secret_keeps_the_votes_and_survives_a_rotation(
+    new_devnet: Devnet,
+) -> None:
+    devnet, path = new_devnet, new_devnet.get_data_directory(3)
+    replace = ["replace-storage-secret", f"--data-directory={path}"]
+    devnet.submit_record("LC-1", "x")
+    # This file has the id of the secret.
+    read_format = (path / "ledger/format").read_bytes
+    first_format = read_format()
+    rotate_key(devnet, 3)
+    assert "locked by another process" in devnet.run_failing_command(*replace)
+    devnet.stop_devnet_validator(3)
+    assert read_format() == first_format
+    devnet.run_command("kiravale", *replace)
+    second_format = read_format()
+    assert second_format != first_format
+    prefix = ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')
+    with devnet.run_validator(3, prefix):
+        rotate_key(devnet, 3)
+    with devnet.run_validator(3, prefix):
+        devnet.wait_until_voting(3)
+        assert "LC-1" in devnet.run_command("kiravale", "timeline", "LC-1", "--validator=3")
+    assert read_format() == second_format
+    assert "Rejoining" not in (devnet.working_directory / "validator.log").read_text()
+    assert not (path / "damage.json").exists()

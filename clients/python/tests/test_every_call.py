@@ -32,6 +32,7 @@ LOCAL_COMMANDS = {
     *["keygen", "describe member", "describe auditor", "genesis", "init", "run", "backup"],
     *["restore", "reconstruct-log", "sign", "token", "trust-anchor", "ledger-id", "audit verify"],
     *["checkpoint keys", "verify", "prove-key", "devnet", "demo", "bench", "completions"],
+    "replace-storage-secret",
 }
 #: The fields are those of `Ledger.values`.
 COMMANDS = [

@@ -14,8 +14,8 @@ use tokio::runtime::Builder;
 
 use commands::{
     audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
-    export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status, submit,
-    subscribe, timeline, token, trust, verify,
+    export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
+    storage_secret, submit, subscribe, timeline, token, trust, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -45,6 +45,8 @@ enum Command {
     Restore(backup::RestoreArguments),
     /// Replace a lost vote log, after more than f validators have lost theirs
     ReconstructLog(reconstruct_log::Arguments),
+    /// Replace the secret that authenticates a validator's files, after a theft of its key
+    ReplaceStorageSecret(storage_secret::Arguments),
     /// Sign and submit a record or a file of records, and wait for the commit certificates
     Submit(submit::Arguments),
     /// Sign a record and print it as the body of an HTTP submission
@@ -130,6 +132,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Run(arguments) => run::run_validator(&arguments),
         Command::Backup(arguments) => backup::back_up_ledger(&arguments),
         Command::Restore(arguments) => backup::restore_ledger(&arguments),
+        Command::ReplaceStorageSecret(arguments) => storage_secret::replace_secret(&arguments),
         Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
         Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
         Command::Sign(arguments) => sign::print_signed_request(&arguments),

@@ -2,6 +2,7 @@
 
 use std::hash::Hasher;
 
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use borsh::BorshSerialize;
 use kiravale_types::{Digest, SecretKey};
 use siphasher::sip::SipHasher24;
@@ -13,7 +14,7 @@ const MAX_SIPHASH_BYTES: usize = 4096;
 /// Every MAC depends on it, so a new value would invalidate the stored trade indexes.
 const SECRET_DOMAIN: &[u8] = b"kiravale/trade-index-secret/v1";
 
-/// A secret that authenticates one validator's files. It is never stored or sent.
+/// A secret that authenticates one validator's files. It is never sent, and stored only wrapped.
 #[derive(Clone, PartialEq, Eq)]
 pub struct StorageKey(Digest);
 
@@ -21,10 +22,36 @@ impl StorageKey {
     /// A key that everybody knows, for files that no validator trusts, such as a backup's indexes.
     pub const PUBLIC: Self = Self(Digest::ZERO);
 
-    /// Returns the storage key of the validator or replica that has `key`.
+    /// Derives a storage key from the `key` of a validator or replica.
     pub fn new(key: &SecretKey, ledger_id: &Digest) -> Self {
         // Ed25519 signatures are deterministic, and this one is never revealed.
         Self(Digest::hash_bytes(&key.sign(&[SECRET_DOMAIN, &ledger_id.0].concat()).0))
+    }
+
+    /// Returns a random key.
+    pub fn generate() -> Self {
+        Self::new(&SecretKey::generate(), &Digest::ZERO)
+    }
+
+    /// Encrypts and authenticates `keys` under this one.
+    pub fn wrap_keys<'a>(&self, keys: impl IntoIterator<Item = &'a Self>) -> Vec<u8> {
+        let mut content: Vec<_> = keys.into_iter().flat_map(|key| key.0.0).collect();
+        let nonce = self.create_cipher().seal_in_place_append_tag(Aad::empty(), &mut content);
+        [&nonce.expect("the content is short").as_ref()[..], &content].concat()
+    }
+
+    /// Reverses [`Self::wrap_keys`]. It returns `None` if `wrapped` is edited or has another key.
+    pub fn unwrap_keys(&self, wrapped: &[u8]) -> Option<Vec<Self>> {
+        let (nonce, content) = wrapped.split_first_chunk::<NONCE_LEN>()?;
+        let mut content = content.to_vec();
+        let content =
+            self.create_cipher().open_in_place(Nonce::from(nonce), Aad::empty(), &mut content);
+        Some(content.ok()?.as_chunks().0.iter().map(|&bytes| Self(Digest(bytes))).collect())
+    }
+
+    fn create_cipher(&self) -> RandomizedNonceKey {
+        let key = self.derive_key("kiravale/storage-secret/v1", &());
+        RandomizedNonceKey::new(&AES_256_GCM, key.get_secret()).expect("the key has 32 bytes")
     }
 
     /// Returns the key of one file, so that a record of another file is invalid in it. `domain`
@@ -85,6 +112,23 @@ impl std::fmt::Debug for StorageKey {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn wrapped_keys_are_hidden_and_need_the_same_key_and_every_byte() {
+        let [key, secret, other] = [(); 3].map(|()| StorageKey::generate());
+        let wrapped = key.wrap_keys([&secret]);
+        assert!(!wrapped.windows(32).any(|bytes| bytes == secret.get_secret()));
+        assert_eq!(key.unwrap_keys(&wrapped), Some(vec![secret]));
+        assert_eq!(other.unwrap_keys(&wrapped), None);
+        for index in 0..wrapped.len() {
+            let mut edited = wrapped.clone();
+            edited[index] ^= 1;
+            assert_eq!(
+                (key.unwrap_keys(&edited), key.unwrap_keys(&wrapped[..index])),
+                (None, None)
+            );
+        }
+    }
 
     #[test]
     fn mac_binds_the_key_the_ledger_the_file_the_address_and_the_content() {

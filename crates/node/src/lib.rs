@@ -1,6 +1,6 @@
 //! The validator runtime: consensus driver, catch-up and client API.
 //!
-//! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
+//! [`KeyPlacement, init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
 mod api;
 mod common;
@@ -26,8 +26,9 @@ pub use operator::backup::{
 };
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
 pub use operator::reconstruction::reconstruct_vote_log;
+pub use operator::secret_replacement::replace_storage_secret;
 pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
-pub use storage::data_directory::{DataDirectory, init_data_directory};
+pub use storage::data_directory::{DataDirectory, KeyPlacement, init_data_directory};
 pub use storage::directory_lock::DirectoryLock;
 pub use wiring::node::Node;
 pub use wiring::process::{LoggedFailure, RunOptions, disable_core_dumps, run_node};

@@ -11,6 +11,7 @@ use kiravale_node::{
 };
 use kiravale_types::key_file::read_key_file;
 
+use super::init::KeyDirectoryArgument;
 use super::stored_history::{PrefixArgument, print_warnings};
 use crate::output::{create_byte_progress_bar, print_line, quote_path};
 
@@ -40,6 +41,8 @@ pub struct RestoreArguments {
     /// The validator's private key file, unless the data directory exists
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    #[command(flatten)]
+    key_directory: KeyDirectoryArgument,
     /// The genesis file, if neither the backup nor the data directory has one
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
@@ -69,7 +72,7 @@ pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
         restore_backup(
             backup,
             path,
-            key.as_ref(),
+            key.as_ref().map(|key| arguments.key_directory.place_key(key, path)),
             arguments.genesis.as_deref(),
             arguments.prefix.accept_prefix,
             create_progress_handler(f64::INFINITY),

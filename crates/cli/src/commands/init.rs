@@ -1,16 +1,20 @@
 //! `kiravale init`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use kiravale_ledger::{Disk, store_committee};
-use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
+use kiravale_node::{DataDirectory, KeyPlacement, NodeConfig, init_data_directory};
+use kiravale_types::SecretKey;
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
 
 use super::GenesisArgument;
 use crate::output::{print_line, quote_path};
+
+const PACKAGE_DATA_DIRECTORY: &str = "/var/lib/kiravale";
+const PACKAGE_KEY_DIRECTORY: &str = "/etc/kiravale/keys";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -22,6 +26,8 @@ pub struct Arguments {
     /// The validator's private key file. If the key has run before, the validator rejoins before it votes
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    #[command(flatten)]
+    key_directory: KeyDirectoryArgument,
     /// The initial settings (docs/operations.md)
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -31,6 +37,25 @@ pub struct Arguments {
     /// Create a read replica that serves at this address. --key is then an auditor's key
     #[arg(long, value_name = "IP:PORT", conflicts_with = "join")]
     replica: Option<SocketAddr>,
+}
+
+#[derive(clap::Args)]
+pub struct KeyDirectoryArgument {
+    /// Where a new data directory keeps its key, so that no snapshot of the data holds it [default: /etc/kiravale/keys for the package's /var/lib/kiravale, and otherwise the data directory]
+    #[arg(long, value_name = "DIR", requires = "key")]
+    key_directory: Option<PathBuf>,
+}
+
+impl KeyDirectoryArgument {
+    pub fn place_key<'a>(&'a self, key: &'a SecretKey, data_path: &Path) -> KeyPlacement<'a> {
+        let resolve_path =
+            |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
+        let package_directory = Some(Path::new(PACKAGE_KEY_DIRECTORY)).filter(|directory| {
+            directory.is_dir()
+                && resolve_path(data_path) == resolve_path(PACKAGE_DATA_DIRECTORY.as_ref())
+        });
+        KeyPlacement { key, key_directory: self.key_directory.as_deref().or(package_directory) }
+    }
 }
 
 pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
@@ -54,7 +79,8 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
         is_validator || arguments.join || config.is_replica,
         "public key {public_key} is not the key of a validator; a new member needs --join"
     );
-    init_data_directory(&arguments.data_directory, genesis, &key, &config)?;
+    let placement = arguments.key_directory.place_key(&key, &arguments.data_directory);
+    init_data_directory(&arguments.data_directory, genesis, placement, &config)?;
     if committee.get_number() > 0 {
         let _directory = DataDirectory::open(&arguments.data_directory)?;
         let ledger_path = arguments.data_directory.join(DataDirectory::LEDGER_DIRECTORY);

@@ -22,6 +22,7 @@ pub mod reconstruct_log;
 pub mod run;
 pub mod sign;
 pub mod status;
+pub mod storage_secret;
 mod stored_history;
 pub mod submit;
 pub mod subscribe;

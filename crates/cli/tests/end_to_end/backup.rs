@@ -323,6 +323,28 @@ fn no_reader_accepts_the_directory_of_a_failed_first_restore() -> Result<()> {
 }
 
 #[test]
+fn init_and_restore_keep_the_key_in_the_key_directory() {
+    let workspace = create_stopped_cluster();
+    for (name, command) in
+        [("init", "init --genesis cluster/genesis.json"), ("restore", "restore --backup backup")]
+    {
+        let format_command = |index| {
+            format!(
+                "{command} --data-directory {name}-{index} --key cluster/validator-{index}/validator.key --key-directory keys"
+            )
+        };
+        workspace.run_command(&format_command(3));
+        let link_name = format!("{name}-3/validator.key");
+        assert!(workspace.get_path(&link_name).is_symlink());
+        assert_contains(&workspace.run_failing_command(&format_command(2)), "holds another key");
+        assert_eq!(
+            workspace.read_file(&link_name),
+            workspace.read_file("cluster/validator-3/validator.key")
+        );
+    }
+}
+
+#[test]
 fn restore_moves_no_foreign_file() {
     let (workspace, name) = (create_stopped_cluster(), "cluster/validator-3/ledger/index/notes");
     workspace.write_file(name, "text");

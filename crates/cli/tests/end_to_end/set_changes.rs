@@ -134,7 +134,6 @@ async fn rotation_keeps_the_connections_of_other_validators() -> Result<()> {
 }
 
 #[tokio::test]
-#[ignore = "U1: the storage key derives from the validator key, so a rotation reopens the files"]
 async fn commits_continue_after_all_keys_rotate_at_once_and_all_validators_crash() -> Result<()> {
     let mut cluster = LoadedCluster::start(ModeKind::Optimistic).await?;
     let actions: Result<Vec<_>> =

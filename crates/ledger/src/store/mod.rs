@@ -49,7 +49,9 @@ pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
-pub use layout::{DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format};
+pub use layout::{
+    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format, is_ledger_of_key,
+};
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
 pub use reader::{EntryRange, LedgerReader};

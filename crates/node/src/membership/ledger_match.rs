@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kiravale_ledger::{CheckReport, StorageKey};
+use kiravale_ledger::CheckReport;
 use kiravale_types::governance::GovernanceEntry;
 use tokio::time::sleep;
 
@@ -54,11 +54,9 @@ pub(crate) async fn submit_matches(
         }
         // After its linearizable read, the client knows every set in which the key can have voted (G5).
         let committee = client.get_consortium().get_committee();
-        let unused_key = find_own_descriptor(&committee, key)
-            .is_none()
-            .then(|| StorageKey::new(key, committee.get_ledger_id()));
+        let is_key_unused = find_own_descriptor(&committee, key).is_none();
         let integrity = integrity.clone();
-        let check = tokio::task::spawn_blocking(move || check_storage(&integrity, unused_key));
+        let check = tokio::task::spawn_blocking(move || check_storage(&integrity, is_key_unused));
         let Ok(Some(CheckReport { height, head, .. })) = check.await else { continue };
         match submitter.submit_entry(&GovernanceEntry::Match { height, head }).await {
             Ok(certificate) => {
@@ -70,16 +68,14 @@ pub(crate) async fn submit_matches(
     }
 }
 
-/// A candidate, which has an `unused_key`, also needs a vote log. Without one it would have to rejoin
+/// A candidate, for which `is_key_unused` holds, also needs a vote log. Without one it would have to rejoin
 /// (D4) in a set whose quorum already counts it.
-fn check_storage(
-    integrity: &IntegrityContext,
-    unused_key: Option<StorageKey>,
-) -> Option<CheckReport> {
+fn check_storage(integrity: &IntegrityContext, is_key_unused: bool) -> Option<CheckReport> {
     let report = integrity.check_whole_ledger()?;
     let files = integrity.identity_files.lock();
-    if let Some(key) = unused_key
-        && let Err(error) = replace_lost_log(&files.disk, &files.data_directory, &key)
+    if is_key_unused
+        && let Err(error) =
+            replace_lost_log(&files.disk, &files.data_directory, &files.secret_file.get_secret())
     {
         tracing::error!(%error, "cannot record a Match without a vote log");
         return None;

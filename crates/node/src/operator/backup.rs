@@ -17,7 +17,7 @@ use kiravale_ledger::{
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Header, PublicKey, Role, SecretKey};
+use kiravale_types::{Committee, Genesis, Header, PublicKey, Role};
 
 use super::stored_ledger::{BACKUP_VERSION_FILE, FINISHED_FILE, INCOMPLETE_FILE, StoredLedger};
 use crate::storage::data_directory::{
@@ -29,7 +29,7 @@ use crate::storage::state_replacement::{check_restore_complete, replace_state};
 use crate::storage::volumes::{
     create_private_directory, deny_access_to_others, is_unused_directory,
 };
-use crate::{DataDirectory, DirectoryLock, NodeConfig};
+use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
@@ -199,11 +199,12 @@ fn verify_ledger(
 pub fn restore_backup(
     backup_path: &Path,
     data_path: &Path,
-    key: Option<&SecretKey>,
+    placement: Option<KeyPlacement>,
     genesis_path: Option<&Path>,
     accepts_prefix: bool,
     handle_progress: impl FnMut(Range<u64>),
 ) -> Result<RestoreReport> {
+    let key = placement.map(|placement| placement.key);
     let source_ledger = find_source_ledger(backup_path)?;
     let stored_paths = [backup_path, data_path].map(|path| path.join(DataDirectory::GENESIS_FILE));
     let stored_path = stored_paths.iter().map(PathBuf::as_path).find(|path| path.exists());
@@ -223,19 +224,21 @@ pub fn restore_backup(
         own_ledger.ok() != Some(source_ledger.canonicalize()?),
         "{backup_path:?} is the ledger to replace"
     );
-    let mut config_source = match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, key) {
-        (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
-        (false, Some(key)) => {
-            let (config, source) = select_config(backup_path, &committee, key.get_public_key())?;
-            // Any other user can write only where the owner has allowed it.
-            if rustix::process::geteuid().is_root() {
-                check_owner(data_path, data_path)?;
+    let mut config_source =
+        match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, placement) {
+            (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
+            (false, Some(placement @ KeyPlacement { key, .. })) => {
+                let (config, source) =
+                    select_config(backup_path, &committee, key.get_public_key())?;
+                // Any other user can write only where the owner has allowed it.
+                if rustix::process::geteuid().is_root() {
+                    check_owner(data_path, data_path)?;
+                }
+                create_data_directory(data_path, &genesis, placement, &config, false)?;
+                Some(source)
             }
-            create_data_directory(data_path, &genesis, key, &config, false)?;
-            Some(source)
-        }
-        (true, _) => None,
-    };
+            (true, _) => None,
+        };
     let directory = DataDirectory::open_as_owner(data_path)?;
     let (found, expected) = (genesis.compute_ledger_id(), directory.genesis.compute_ledger_id());
     ensure!(found == expected, "{backup_path:?} holds ledger {found}, expected {expected}");

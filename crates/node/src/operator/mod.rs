@@ -3,4 +3,5 @@
 pub mod backup;
 pub mod doctor;
 pub mod reconstruction;
+pub mod secret_replacement;
 pub mod stored_ledger;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee, replace_erasure_key};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
@@ -17,8 +17,9 @@ use crate::NodeConfig;
 use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_replacement::move_next_key;
-use crate::storage::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
+use crate::storage::log_recovery::{UPGRADE_FILE, create_log};
 use crate::storage::state_replacement::complete_replacement;
+use crate::storage::storage_secret::{SecretFile, WrappingKeys};
 use crate::storage::volumes::{
     create_private_directory, deny_access_to_others, is_unused_directory,
 };
@@ -37,20 +38,68 @@ pub struct DataDirectory {
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
     pub(crate) guard: DirectoryGuard,
+    pub(crate) secret_file: Arc<SecretFile>,
     lock: Option<DirectoryLock>,
     /// The last next key that was loaded. If it was not moved, a second rotation overwrites its file.
     rotated_key: Mutex<Option<SecretKey>>,
 }
 
-/// A validator's private key, and the key of its files that derives from it.
+/// A validator's private key, and the secret of its files, which a rotation does not change.
 pub(crate) struct OwnKeys {
     pub secret: SecretKey,
     pub storage: StorageKey,
 }
 
+#[cfg(test)]
 impl OwnKeys {
     pub fn new(secret: SecretKey, committee: &Committee) -> Self {
         Self { storage: StorageKey::new(&secret, committee.get_ledger_id()), secret }
+    }
+}
+
+/// The key of a new data directory, and where it is stored.
+#[derive(Clone, Copy)]
+pub struct KeyPlacement<'a> {
+    /// The private key.
+    pub key: &'a SecretKey,
+    /// The directory to which the data directory's key file links, or `None` for a regular file.
+    pub key_directory: Option<&'a Path>,
+}
+
+impl<'a> From<&'a SecretKey> for KeyPlacement<'a> {
+    fn from(key: &'a SecretKey) -> Self {
+        Self { key, key_directory: None }
+    }
+}
+
+impl KeyPlacement<'_> {
+    /// The key directory may hold the key already, because it outlives a lost data directory.
+    fn store_key(self, data_path: &Path) -> Result<()> {
+        let path = data_path.join(DataDirectory::KEY_FILE);
+        let Some(directory) = self.key_directory else {
+            return Ok(write_key_file(&path, self.key)?);
+        };
+        let target_path = std::path::absolute(directory)?.join(DataDirectory::KEY_FILE);
+        let write_target = || {
+            create_private_directory(directory)?;
+            if !target_path.try_exists()? {
+                let temporary_path = target_path.with_added_extension("tmp");
+                Disk::default().remove_file(&temporary_path)?;
+                write_key_file(&temporary_path, self.key)?;
+                fs::rename(temporary_path, &target_path)?;
+            }
+            Disk::default().sync_foreign_file(&target_path)
+        };
+        write_target().with_context(|| format!("cannot write {target_path:?}"))?;
+        ensure!(
+            read_key_file(&target_path)?.get_public_key() == self.key.get_public_key(),
+            "{target_path:?} holds another key; move it away, or pass another --key-directory"
+        );
+        // The key directory may be the data directory itself.
+        if !path.try_exists()? {
+            std::os::unix::fs::symlink(target_path, path)?;
+        }
+        Ok(())
     }
 }
 
@@ -58,20 +107,20 @@ impl OwnKeys {
 ///
 /// If the key has run before, the first start finds that out and rejoins (D3, D4). If the
 /// key is not in the genesis file, the validator follows the ledger until governance adds it.
-pub fn init_data_directory(
+pub fn init_data_directory<'a>(
     path: &Path,
     genesis: &Genesis,
-    key: &SecretKey,
+    key: impl Into<KeyPlacement<'a>>,
     config: &NodeConfig,
 ) -> Result<()> {
-    create_data_directory(path, genesis, key, config, true)
+    create_data_directory(path, genesis, key.into(), config, true)
 }
 
 /// Without a vote log the validator must rejoin before it votes (D4).
 pub(crate) fn create_data_directory(
     path: &Path,
     genesis: &Genesis,
-    key: &SecretKey,
+    placement @ KeyPlacement { key, .. }: KeyPlacement,
     config: &NodeConfig,
     has_vote_log: bool,
 ) -> Result<()> {
@@ -96,7 +145,7 @@ pub(crate) fn create_data_directory(
         deny_access_to_others(path)?;
         write_layout_version(&marker_path)?;
         File::open(path)?.sync_all()?;
-        write_key_file(&path.join(DataDirectory::KEY_FILE), key)?;
+        placement.store_key(path)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
         if has_vote_log {
@@ -187,6 +236,7 @@ impl DataDirectory {
             config,
             genesis,
             guard: DirectoryGuard::new(path),
+            secret_file: SecretFile::new(path).into(),
             lock: None,
             rotated_key: Mutex::default(),
         })
@@ -227,42 +277,40 @@ impl DataDirectory {
 
     /// Reads the validator's key. If `committee` has its next key, that first replaces it.
     pub(crate) fn load_keys(&self, committee: &Committee) -> Result<OwnKeys> {
-        let key_path = self.path.join(Self::KEY_FILE);
-        let keys = OwnKeys::new(read_key_file(&key_path)?, committee);
-        let Some(next_key) = self.find_rotated_key(committee, &keys.secret) else {
-            return Ok(keys);
+        let key = read_key_file(&self.path.join(Self::KEY_FILE))?;
+        let Some(next_key) = self.find_rotated_key(committee, &key) else {
+            let keys = WrappingKeys { current: &key, retired: None };
+            return Ok(OwnKeys {
+                storage: self.secret_file.load_secret(committee, keys)?,
+                secret: key,
+            });
         };
-        let next_keys = OwnKeys::new(next_key, committee);
-        // The vote log is about to depend on the next key. `move_next_key` reports a lasting failure.
+        // The storage secret is about to depend on the next key. `move_next_key` reports a lasting failure.
         _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
-        replace_log_key(&self.path, committee, &keys.storage, &next_keys.storage)?;
-        let (ledger_id, new_key) = (committee.get_ledger_id(), next_keys.secret.get_public_key());
-        let previous_key = self.rotated_key.lock().replace(next_keys.secret.clone());
-        let old_key = previous_key
-            .filter(|it| self.find_rotated_key(committee, it).is_some())
-            .unwrap_or(keys.secret);
-        let (ledger_path, old_storage_key) =
-            (self.path.join(Self::LEDGER_DIRECTORY), StorageKey::new(&old_key, ledger_id));
-        // The checks report and repair the records that keep the old key.
-        if let Err(error) =
-            replace_erasure_key(&ledger_path, committee, &old_storage_key, &next_keys.storage)
-        {
-            tracing::warn!(%error, "cannot authenticate the erased certificates with the new key");
-        }
+        let keys = WrappingKeys { current: &next_key, retired: Some(&key) };
+        let storage = self.secret_file.load_secret(committee, keys)?;
+        let (ledger_id, new_key) = (committee.get_ledger_id(), next_key.get_public_key());
+        let previous_key = self.rotated_key.lock().replace(next_key.clone());
+        let old_key =
+            previous_key.filter(|it| self.find_rotated_key(committee, it).is_some()).unwrap_or(key);
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
         if let Err(error) = move_next_key(&self.path, ledger_id, &old_key, new_key) {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;
-        Ok(next_keys)
+        Ok(OwnKeys { secret: next_key, storage })
     }
 
-    /// Returns the storage key of the validator's current key, and changes no file.
+    /// Returns the storage secret, and changes no file.
     pub(crate) fn read_storage_key(&self) -> Result<StorageKey> {
         let (committee, key) =
             (self.load_committee(), read_key_file(&self.path.join(Self::KEY_FILE))?);
-        let key = self.find_rotated_key(&committee, &key).unwrap_or(key);
-        Ok(StorageKey::new(&key, committee.get_ledger_id()))
+        let next_key = self.find_rotated_key(&committee, &key);
+        let keys = match &next_key {
+            Some(next_key) => WrappingKeys { current: next_key, retired: Some(&key) },
+            None => WrappingKeys { current: &key, retired: None },
+        };
+        self.secret_file.read_secret(&committee, keys)
     }
 
     /// Returns the next key if the newest set with either key has it instead of `key`. The vote log

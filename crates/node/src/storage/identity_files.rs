@@ -1,7 +1,8 @@
-//! The files that say which ledger a data directory holds, and in which layout.
+//! The files that say which ledger a data directory holds, in which layout, and under which secret.
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use kiravale_ledger::{Disk, read_from_device};
 use kiravale_types::Genesis;
@@ -9,6 +10,7 @@ use kiravale_types::Genesis;
 use crate::DataDirectory;
 use crate::storage::data_directory::{LAYOUT_VERSION, check_layout_version};
 use crate::storage::log_recovery::{UPGRADE_FILE, is_log_upgraded, record_upgrade};
+use crate::storage::storage_secret::{SECRET_FILE, SecretFile};
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
 
@@ -17,6 +19,7 @@ pub struct IdentityFiles {
     pub disk: Disk,
     pub data_directory: PathBuf,
     pub genesis: Genesis,
+    pub secret_file: Arc<SecretFile>,
     /// Whether [`UPGRADE_FILE`] existed after the start. If not, the vote log awaits its conversion.
     pub is_log_upgraded: bool,
 }
@@ -36,6 +39,7 @@ impl IdentityFiles {
         }
         let names = [
             is_marker_missing.then_some(UPGRADE_FILE),
+            self.secret_file.restore_file(&self.disk)?.then_some(SECRET_FILE),
             self.restore_file(DataDirectory::GENESIS_FILE, is_genesis, || self.genesis.to_json())?,
             self.restore_file(DataDirectory::VERSION_FILE, is_version, || {
                 format!("{LAYOUT_VERSION}\n")

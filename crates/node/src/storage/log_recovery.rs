@@ -1,4 +1,4 @@
-//! Opens a validator's vote log, and converts one of version 1 or of its previous key.
+//! Opens a validator's vote log, and converts one of version 1 or of a replaced storage secret.
 
 use std::io;
 use std::path::Path;
@@ -128,8 +128,7 @@ pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
 }
 
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
-/// authenticate as it is, so it can be repeated after a crash. `key` has voted only in sets before
-/// `committee`, whose batches every start discards, so those are left out.
+/// authenticate as it is, so it can be repeated after a crash.
 pub(crate) fn replace_log_key(
     data_path: &Path,
     committee: &Committee,
@@ -182,11 +181,9 @@ fn verify_signatures(
 mod tests {
     use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
-    use kiravale_types::key_file::write_key_file;
-    use kiravale_types::{Batch, BatchHeader, Height, MemberId, Request};
+    use kiravale_types::{Batch, BatchHeader, MemberId, Request};
 
     use super::*;
-    use crate::{NodeConfig, init_data_directory};
 
     const LOG_BYTES: usize = 32 << 20;
     const PAYLOAD_BYTES: usize = 128 << 10;
@@ -222,23 +219,6 @@ mod tests {
     }
 
     #[test]
-    fn key_rotation_loads_no_batch_of_a_sealed_set() {
-        let consortium = TestConsortium::new(4, 1);
-        let committee = consortium.change_validator_set(Height(1), &[0, 1, 2, 3]).0.committee;
-        let [keys, next_keys] = [SecretKey::generate(), consortium.validator_keys[0].clone()]
-            .map(|secret| OwnKeys::new(secret, &committee));
-        let directory = create_long_log(&consortium, &keys);
-        replace_log_key(directory.path(), &committee, &keys.storage, &next_keys.storage).unwrap();
-        let (log, records) =
-            recover_log(&Disk::default(), directory.path(), &committee, &next_keys, &Cut::new(4))
-                .unwrap();
-        assert_eq!(records.unwrap(), [Record::State(StateRecord::Started(7))]);
-        // The new file holds every record that the rotation has loaded.
-        let file_bytes = log.get_file_bytes() as usize;
-        assert!(file_bytes < PAYLOAD_BYTES, "the rotation loaded {file_bytes} bytes");
-    }
-
-    #[test]
     #[should_panic(expected = "bytes of batches in memory")]
     fn start_without_a_ledger_does_not_load_the_whole_log() {
         let consortium = TestConsortium::new(4, 1);
@@ -270,31 +250,5 @@ mod tests {
             || recover_log(&Disk::default(), directory.path(), &committee, &keys, &cut).unwrap();
         open_log().0.rotate(records.iter().map(Record::encode)).unwrap();
         assert_eq!(open_log().1.unwrap(), records[2..]);
-    }
-
-    #[test]
-    fn log_survives_a_key_rotation_also_after_a_crash_before_the_key_is_replaced() {
-        let TestConsortium { genesis, committee, validator_keys, .. } = TestConsortium::new(4, 1);
-        let [key, next_key] = &[SecretKey::generate(), validator_keys[0].clone()]
-            .map(|secret| OwnKeys::new(secret, &committee));
-        let record = Record::State(StateRecord::Started(7));
-        let cut = Cut::new(4);
-        for is_interrupted in [false, true] {
-            let directory = tempfile::tempdir().unwrap();
-            let path = directory.path();
-            let open_log =
-                |key| recover_log(&Disk::default(), path, &committee, key, &cut).unwrap();
-            init_data_directory(path, &genesis, &key.secret, &NodeConfig::default()).unwrap();
-            open_log(key).0.rotate([record.encode()]).unwrap();
-            assert_eq!(open_log(next_key).1, None);
-
-            write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &next_key.secret).unwrap();
-            if is_interrupted {
-                replace_log_key(path, &committee, &key.storage, &next_key.storage).unwrap();
-            }
-            DataDirectory::open(path).unwrap().load_keys(&committee).unwrap();
-            assert_eq!(open_log(next_key).1, Some(vec![record.clone()]));
-            assert_eq!(open_log(key).1, None);
-        }
     }
 }

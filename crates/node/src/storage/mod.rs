@@ -9,4 +9,5 @@ pub mod ledger_thread;
 pub mod log_recovery;
 pub mod log_thread;
 pub mod state_replacement;
+pub mod storage_secret;
 pub mod volumes;

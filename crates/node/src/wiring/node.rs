@@ -14,7 +14,7 @@ use kiravale_ledger::{Disk, PlannedReopening, find_os_error};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
-use super::runtime::{NodeRuntime, StorageKeyChange};
+use super::runtime::NodeRuntime;
 use super::worker::FailureHandler;
 use crate::DataDirectory;
 use crate::common::clock::WallClock;
@@ -183,11 +183,9 @@ fn supervise_runtime(
     commands: &mpsc::Receiver<Command>,
 ) {
     while let Ok(command @ (Command::Recover | Command::EnterSet(_))) = commands.recv() {
-        let mut delay = RECOVERY_INTERVAL;
         if let Command::EnterSet(committee) = command {
             match runtime.enter_set(environment, committee) {
                 Ok(()) => continue,
-                Err(error) if error.is::<StorageKeyChange>() => delay = Duration::ZERO,
                 Err(error) => {
                     tracing::error!(error = format!("{error:#}"), "cannot enter the validator set")
                 }
@@ -195,7 +193,7 @@ fn supervise_runtime(
         }
         drop(runtime);
         runtime = loop {
-            if is_stopped_within(commands, std::mem::replace(&mut delay, RECOVERY_INTERVAL)) {
+            if is_stopped_within(commands, RECOVERY_INTERVAL) {
                 return;
             }
             match start_runtime(environment) {

@@ -43,11 +43,6 @@ pub(super) struct NodeRuntime {
     services: Services,
 }
 
-/// The storage key derives from the validator key, so a rotation must reopen the files.
-#[derive(Debug, thiserror::Error)]
-#[error("the storage key changes")]
-pub(super) struct StorageKeyChange;
-
 impl NodeRuntime {
     /// Recovers the ledger and the vote log, and starts every thread.
     pub fn start(environment: &Environment) -> Result<Self> {
@@ -93,11 +88,6 @@ impl NodeRuntime {
             self.core_worker.stop_thread();
         }
         let committee = adopt_committee(services, committee)?;
-        let key = services.membership.borrow().key.clone();
-        ensure!(
-            environment.directory.find_rotated_key(&committee, &key).is_none(),
-            StorageKeyChange
-        );
         let keys = environment.directory.load_keys(&committee)?;
         services.verification_pool.set_committee(committee.clone());
         let may_continue = self.log_worker.is_some()

@@ -113,6 +113,7 @@ impl Services {
             disk: disk.clone(),
             data_directory: directory.path.clone(),
             genesis: directory.genesis.clone(),
+            secret_file: directory.secret_file.clone(),
             is_log_upgraded: is_log_upgraded(&directory.path)?,
         };
         let integrity = Arc::new(IntegrityContext {
