@@ -142,7 +142,15 @@ impl ValidatorClient {
         let ranges = stream::try_unfold(state, |(client, start, filter, call)| async move {
             let mut call = match call.filter(|call| !call.has_stale_date(&client)) {
                 Some(call) => call,
-                None => client.start_follow_call(start, &filter).await?,
+                // A call is renewed in each epoch, so a set change often overtakes its start.
+                None => loop {
+                    let consortium = &client.0.identity.consortium;
+                    let set_number = consortium.get_set_number();
+                    match client.start_follow_call(start, &filter).await {
+                        Err(_) if consortium.get_set_number() > set_number => {}
+                        result => break result?,
+                    }
+                },
             };
             let message = client.receive_message(&mut call.responses).await?;
             let adoption = client.0.identity.consortium.apply_changes(&message.set_changes);

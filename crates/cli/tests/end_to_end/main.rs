@@ -17,6 +17,7 @@ mod loaded_cluster;
 mod local_cluster;
 mod member_workflow;
 mod migration;
+mod planned_stops;
 mod second_process;
 mod set_changes;
 mod setup_files;

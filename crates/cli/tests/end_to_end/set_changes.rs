@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Result;
 use futures::TryStreamExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
-use kiravale_client::{Client, ClientConfig, Connector, Consortium, Record, Transport};
+use kiravale_client::{Client, ClientConfig, Connector, Consortium, Record, Replica, Transport};
 use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers};
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
 use kiravale_types::governance::{
@@ -16,7 +17,7 @@ use kiravale_types::governance::{
 use kiravale_types::key_file::write_key_file;
 use kiravale_types::{CommitCertificate, Entry, EntryKind, Position, SecretKey, ValidatorIndex};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
 use crate::support::{EXECUTABLE, TIMEOUT, Workspace, lock_cluster_tests, poll_until};
@@ -83,12 +84,15 @@ impl ObservedClient {
         Ok(Self { client, counter })
     }
 
+    async fn submit_record(&self) -> Result<CommitCertificate> {
+        Ok(self.client.submit(Record::new(EntryKind::LetterOfCredit, "LC-1", "issued")).await?)
+    }
+
     /// Submits one record after another until a later set than the first has certified one.
     async fn submit_until_set_change(&self) -> Result<Vec<CommitCertificate>> {
         let mut certificates: Vec<CommitCertificate> = Vec::new();
         while certificates.last().is_none_or(|last| self.is_of_first_set(&last.entry)) {
-            let record = Record::new(EntryKind::LetterOfCredit, "LC-1", "issued");
-            certificates.push(self.client.submit(record).await?);
+            certificates.push(self.submit_record().await?);
         }
         Ok(certificates)
     }
@@ -98,9 +102,9 @@ impl ObservedClient {
             == 0
     }
 
-    /// Follows validator 0 alone, so that any error ends the stream, until an entry of a later set.
-    async fn follow_until_set_change(&self) -> Result<()> {
-        let mut ranges = self.client.select_validator(VALIDATORS[0]).follow(Some(Position(0)));
+    /// Follows `server` alone, so that any error ends the stream, until an entry of a later set.
+    async fn follow_until_set_change(&self, server: ValidatorIndex) -> Result<()> {
+        let mut ranges = self.client.select_validator(server).follow(Some(Position(0)));
         let mut expected_position = 0;
         loop {
             for entry in ranges.try_next().await?.expect("the stream never ends").entries {
@@ -122,7 +126,7 @@ async fn rotation_keeps_the_connections_of_other_validators() -> Result<()> {
     let retired_connection = retired.client.select_validator(AFFECTED);
     retired_connection.get_status().await?;
     let actions = [prepare_rotation(&cluster, AFFECTED)?];
-    let follow = async { timeout(TIMEOUT, follower.follow_until_set_change()).await? };
+    let follow = async { timeout(TIMEOUT, follower.follow_until_set_change(VALIDATORS[0])).await? };
     let change = change_set(&cluster.processes, &actions, &VALIDATORS[..3]);
     cluster.certificates.extend(tokio::try_join!(follow, change)?.1);
     let is_closed = || retired.counter.get_counts() == (1, 1);
@@ -205,6 +209,71 @@ async fn removal_that_shifts_every_index_keeps_the_other_connections() -> Result
     check_ledgers(cluster.get_directory(), &certificates).map(drop)
 }
 
+#[tokio::test]
+async fn a_replica_keeps_its_subscriptions() -> Result<()> {
+    let cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    let directory = cluster.processes.get_directory();
+    let (key, [_, address]) =
+        (&directory.get_auditor_keys()[0], directory.get_spare_addresses(AFFECTED));
+    let config =
+        NodeConfig { is_replica: true, api_listen_address: Some(address), ..NodeConfig::default() };
+    let [path, log_path] = ["replica", "replica.log"].map(|it| cluster.workspace.get_path(it));
+    init_data_directory(&path, directory.get_genesis(), key, &config)?;
+    let _replica = cluster.processes.spawn_process(&path, &log_path)?;
+    let replica = Some(Replica { address: address.to_string(), public_key: key.get_public_key() });
+    let config = ClientConfig { replica, ..ClientConfig::default() };
+    let client = Client::new(
+        Consortium::new(directory.get_genesis().clone()),
+        Arc::new(key.clone()),
+        config,
+    )?;
+    let wait_until_serving = async {
+        while client.select_validator(Replica::INDEX).read_range(Position(0), 1).await.is_err() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_until_serving).await?;
+    let follower = ObservedClient { client, counter: ConnectionCounter::default() };
+    let actions = [prepare_rotation(&cluster, AFFECTED)?];
+    let change = execute_actions(&cluster.processes, &actions);
+    timeout(TIMEOUT, try_join(follower.follow_until_set_change(Replica::INDEX), change)).await??;
+    cluster.stop_and_check().await.map(drop)
+}
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn power_loss_on_all_validators_after_each_write_of_a_rotation_loses_nothing() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    let mut slow_disk = kiravale_node::FaultSettings::default();
+    slow_disk.disk.fsync_delay = Duration::from_millis(30);
+    cluster.set_faults(&VALIDATORS, &slow_disk)?;
+    for name in [
+        "ledger/validator-sets.json",
+        "key-succession",
+        "validator.key",
+        "vote-log/validator-sets.json",
+    ] {
+        let (actions, path) =
+            ([prepare_rotation(&cluster, AFFECTED)?], cluster.get_path(AFFECTED, name));
+        let initial_content = fs::read(&path).ok();
+        let cut_power = async {
+            while fs::read(&path).ok() == initial_content {
+                sleep(Duration::from_millis(1)).await;
+            }
+            cluster.processes.kill_validators(&VALIDATORS).await?;
+            for validator in VALIDATORS {
+                kiravale_ledger::emulate_power_loss(&cluster.get_path(validator, ""))?;
+            }
+            cluster.processes.start_all()
+        };
+        timeout(TIMEOUT, try_join(cut_power, execute_actions(&cluster.processes, &actions)))
+            .await??;
+        cluster.require_votes_of_affected().await?;
+    }
+    assert_eq!(VALIDATORS.map(|it| cluster.count_log_lines(it, "Rejoining")), [0; 4]);
+    cluster.stop_and_check().await.map(drop)
+}
+
 /// Executes `actions` while a client of each of `homes` submits records, and returns their
 /// certificates. It asserts that each client uses one connection throughout.
 async fn change_set(
@@ -214,6 +283,8 @@ async fn change_set(
 ) -> Result<Vec<CommitCertificate>> {
     let clients = homes.iter().map(|&home| ObservedClient::new(cluster, home));
     let clients = clients.collect::<Result<Vec<_>>>()?;
+    let first_certificates =
+        try_join_all(clients.iter().map(ObservedClient::submit_record)).await?;
     let submitters = clients.iter().cycle().take(PENDING_COUNT * clients.len());
     let submissions = try_join_all(submitters.map(ObservedClient::submit_until_set_change));
     let (certificates, ()) =
@@ -221,7 +292,7 @@ async fn change_set(
     for (client, home) in clients.iter().zip(homes) {
         assert_eq!(client.counter.get_counts(), (1, 0), "connections of member {home}");
     }
-    Ok(certificates.concat())
+    Ok([first_certificates, certificates.concat()].concat())
 }
 
 /// The approvals of each member are concurrent, so that the actions share a seal.

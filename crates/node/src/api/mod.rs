@@ -191,7 +191,9 @@ impl Api {
     }
 
     /// Makes the clients resend every pending request, after the core that held them was dropped.
+    /// Subscriptions end too, unless the new status serves reads.
     pub fn refuse_pending_requests(&self) {
+        self.0.head_changes.send_replace(());
         self.0.pending.resolve_timeouts(std::time::Instant::now());
     }
 

@@ -57,6 +57,8 @@ pub struct IntegrityState {
     stop_signal: WorkQueue<()>,
     /// The number of [`DamageReport`]s.
     open_report_count: Mutex<usize>,
+    /// Their ranges, since there last was none. It is locked after `open_report_count`.
+    reported_ranges: Mutex<Vec<Range<u64>>>,
     is_check_running: AtomicBool,
 }
 
@@ -94,6 +96,12 @@ impl IntegrityContext {
     pub fn stop_threads(&self) {
         self.checks.close();
         self.state.stop_signal.close();
+    }
+
+    /// Tells a new core of the damage that is still being repaired.
+    pub fn repeat_damage_reports(&self) {
+        let _count = self.state.open_report_count.lock();
+        self.state.reported_ranges.lock().iter().for_each(|it| self.core.report_damage(it.clone()));
     }
 
     /// Answers each `CheckLedger`. One check answers all the requests that precede its start.
@@ -236,6 +244,7 @@ impl IntegrityContext {
     fn open_report(&self, positions: &Range<Position>) -> DamageReport<'_> {
         let mut count = self.state.open_report_count.lock();
         *count += 1;
+        self.state.reported_ranges.lock().push(positions.start.0..positions.end.0);
         self.core.report_damage(positions.start.0..positions.end.0);
         DamageReport(self)
     }
@@ -269,6 +278,7 @@ impl Drop for DamageReport<'_> {
         *count -= 1;
         if *count == 0 && !self.0.checks.is_closed() {
             tracing::info!("the damaged ranges are repaired; the whole ledger is re-read next");
+            self.0.state.reported_ranges.lock().clear();
             self.0.core.report_repaired();
         }
     }

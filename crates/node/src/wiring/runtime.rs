@@ -112,6 +112,7 @@ impl NodeRuntime {
         if !is_continued {
             publish_first_status(services, None, &committee);
             services.api.refuse_pending_requests();
+            services.integrity.repeat_damage_reports();
             if let Some((log, recovered)) = recover_core(environment, &committee, &keys, reader)? {
                 environment.directory.guard.bind_directories(&environment.disk)?;
                 environment.directory.lock_subdirectories()?;

@@ -248,6 +248,10 @@ impl Services {
 
 impl Drop for Services {
     fn drop(&mut self) {
+        self.integrity.stop_threads();
+        // A ledger check may be waiting for the vote log, whose thread has ended.
+        self.log_queue.commands.close();
+        self.log_queue.commands.clear_items();
         while self.workers.pop().is_some() {}
     }
 }
