@@ -1,4 +1,4 @@
-"""Open bugs. Only `pytest.fail` counts as the expected failure."""
+"""Starts that a quorum needs. Only `pytest.fail` counts as an expected failure."""
 
 import json
 import socket
@@ -12,13 +12,14 @@ import pytest
 
 from system_tests.support import Devnet, wait_until
 
-ROUND_TRIP_S = 0.6
 # Emulated links lack the round trips of TCP's handshake and slow start, so theirs is longer (K309).
 EMULATED_ROUND_TRIP_MS = 1000
 RECOVERY_LIMIT_S = 5
 
 
-def forward_with_delay(source: socket.socket, destination: socket.socket) -> None:
+def forward_with_delay(
+    source: socket.socket, destination: socket.socket, round_trip_s: float
+) -> None:
     segments: SimpleQueue[tuple[float, bytes]] = SimpleQueue()
 
     def receive_segments() -> None:
@@ -31,28 +32,32 @@ def forward_with_delay(source: socket.socket, destination: socket.socket) -> Non
     with suppress(OSError):
         destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while (segment := segments.get())[1]:
-            time.sleep(max(segment[0] + ROUND_TRIP_S / 2 - time.monotonic(), 0))
+            time.sleep(max(segment[0] + round_trip_s / 2 - time.monotonic(), 0))
             destination.sendall(segment[1])
         destination.shutdown(socket.SHUT_RDWR)
 
 
-def relay_connection(downstream: socket.socket, target: tuple[str, int]) -> None:
-    time.sleep(ROUND_TRIP_S)  # TCP's handshake.
+def relay_connection(
+    downstream: socket.socket, target: tuple[str, int], round_trip_s: float
+) -> None:
+    time.sleep(round_trip_s)  # TCP's handshake.
     with suppress(OSError), downstream, socket.create_connection(target) as upstream:
-        arguments = (upstream, downstream)
+        arguments = (upstream, downstream, round_trip_s)
         threading.Thread(target=forward_with_delay, args=arguments, daemon=True).start()
-        forward_with_delay(downstream, upstream)
+        forward_with_delay(downstream, upstream, round_trip_s)
 
 
-def run_proxy(listener: socket.socket) -> None:
+def run_proxy(listener: socket.socket, round_trip_s: float) -> None:
     target = ("127.0.0.2", listener.getsockname()[1])
     with suppress(OSError):
         while True:
-            arguments = (listener.accept()[0], target)
+            arguments = (listener.accept()[0], target, round_trip_s)
             threading.Thread(target=relay_connection, args=arguments, daemon=True).start()
 
 
-def move_behind_proxies(devnet: Devnet, stack: ExitStack, validator: int) -> None:
+def move_behind_proxies(
+    devnet: Devnet, stack: ExitStack, validator: int, round_trip_s: float
+) -> None:
     genesis = json.loads((devnet.path / "genesis.json").read_text())
     for service in ["peer", "api"]:
         host, port = genesis["members"][validator]["validator"][f"{service}_address"].split(":")
@@ -60,7 +65,7 @@ def move_behind_proxies(devnet: Devnet, stack: ExitStack, validator: int) -> Non
             config.write(f'\n{service}_listen_address = "127.0.0.2:{port}"\n')
         listener = stack.enter_context(socket.create_server((host, int(port))))
         stack.callback(listener.shutdown, socket.SHUT_RDWR)
-        threading.Thread(target=run_proxy, args=(listener,), daemon=True).start()
+        threading.Thread(target=run_proxy, args=(listener, round_trip_s), daemon=True).start()
 
 
 def check_first_commit(devnet: Devnet) -> None:
@@ -70,8 +75,21 @@ def check_first_commit(devnet: Devnet) -> None:
         pytest.fail(f"the first commit follows the start by {duration_s:.1f} s")
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 11 round trips")
-def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "round_trip_s",
+    [
+        0.45,
+        pytest.param(
+            0.6,
+            marks=pytest.mark.xfail(
+                raises=pytest.fail.Exception, strict=False, reason="it needs 7.5 to 9 round trips"
+            ),
+        ),
+    ],
+)
+def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(
+    tmp_path: Path, round_trip_s: float
+) -> None:
     devnet = Devnet(tmp_path)
     with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
         devnet.stop_devnet_validator(3)
@@ -84,7 +102,7 @@ def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(tmp_path:
         devnet.submit_record("LC-1", "x")
     with ExitStack() as stack:
         for validator in range(4):
-            move_behind_proxies(devnet, stack, validator)
+            move_behind_proxies(devnet, stack, validator, round_trip_s)
         for validator in range(2):
             stack.enter_context(devnet.run_validator(validator))
         stack.enter_context(devnet.run_validator(3))

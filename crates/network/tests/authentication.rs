@@ -43,7 +43,7 @@ async fn api_client_accepts_only_the_pinned_key() {
 #[tokio::test]
 async fn peer_server_requires_a_client_certificate() {
     let key = SecretKey::generate();
-    let server = Identity::new(&key).build_peer_server_config(vec![key.get_public_key()]);
+    let server = Identity::new(&key).build_peer_server_config();
     let mut client = ClientConfig::clone(&tls::build_api_client_config(key.get_public_key()));
     client.alpn_protocols = server.alpn_protocols.clone();
     let error = run_handshake(Arc::new(client), server).await.unwrap_err();
@@ -62,7 +62,7 @@ async fn tls_1_2_is_refused() {
     .concat();
     let key = SecretKey::generate();
     let identity = Identity::new(&key);
-    let peer_config = identity.build_peer_server_config(vec![key.get_public_key()]);
+    let peer_config = identity.build_peer_server_config();
     for config in [identity.build_api_server_config(None), peer_config] {
         let (mut client, server) = duplex(1 << 16);
         client.write_all(&client_hello).await.unwrap();
@@ -105,8 +105,7 @@ async fn dialer_refuses_a_wrong_key_or_ledger() {
     let mut first = cluster.start_node(FIRST);
     let listener = cluster.get_listener(SECOND);
     let accept_with_key = async |key| {
-        let dialer_keys = vec![cluster.get_key(FIRST).get_public_key()];
-        let acceptor = TlsAcceptor::from(Identity::new(key).build_peer_server_config(dialer_keys));
+        let acceptor = TlsAcceptor::from(Identity::new(key).build_peer_server_config());
         acceptor.accept(listener.accept().await.unwrap().0).await
     };
     let wrong_key = SecretKey::generate();

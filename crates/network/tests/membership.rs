@@ -261,8 +261,30 @@ async fn handshake_passes_missed_set_changes_in_either_direction() {
                 Validator::start(build_membership(set, id.as_usize()), cluster.get_listener(id))
             });
         behind.wait_for_peers(1).await;
+        run_with_timeout(behind.transport.get_set_exchange().wait_for_set_after(0)).await;
         assert_eq!(behind.transport.get_set_exchange().get_committee().get_number(), 2);
     }
+}
+
+#[tokio::test]
+async fn connection_of_a_key_from_a_missed_set_is_read_once_that_set_is_entered() {
+    let cluster = Cluster::new(4);
+    let (next_set, _) = rotate_keys(&cluster.consortium, &[0]);
+    let mut second = cluster.start_node(SECOND);
+    let mut hello = encode_hello(VERSIONS, cluster.get_ledger_id(), 0);
+    hello[HELLO_BYTES - size_of::<u64>()] = 1;
+    let mut streams = Vec::new();
+    for (key, frame) in
+        [(&next_set.validator_keys[0], b"rotated"), (&SecretKey::generate(), b"unknown")]
+    {
+        let input = [hello.clone(), encode_chunks(&[frame])].concat();
+        streams.push(cluster.dial_second(key, &input).await.unwrap());
+    }
+    assert!(!second.has_frames() && !second.transport.is_connected(FIRST, Channel::Control));
+    second.transport.update_membership(build_membership(&next_set, 1));
+    assert_eq!(second.receive_frames(FIRST, Channel::Control).await, ["rotated"]);
+    assert_eq!(read_until_closed(streams.pop().unwrap()).await, b"");
+    assert!(!second.has_frames());
 }
 
 #[tokio::test]

@@ -498,10 +498,8 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
 async fn replacement_is_dialed_while_the_silent_connection_is_open() {
     let cluster = Cluster::new(2);
     let (mut first, listener) = (cluster.start_node(FIRST), cluster.get_listener(SECOND));
-    let dialer_keys = vec![cluster.get_key(FIRST).get_public_key()];
-    let acceptor = TlsAcceptor::from(
-        Identity::new(cluster.get_key(SECOND)).build_peer_server_config(dialer_keys),
-    );
+    let acceptor =
+        TlsAcceptor::from(Identity::new(cluster.get_key(SECOND)).build_peer_server_config());
     // The other channels get no hello, so they dial again only after its timeout of 5 s.
     let accept_channel = async |socket| {
         let (mut stream, mut hello) = (acceptor.accept(socket).await.unwrap(), [0; HELLO_BYTES]);

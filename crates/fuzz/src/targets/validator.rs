@@ -110,8 +110,28 @@ impl Target for PeerFrameTarget {
         let (head, hash) = (range.get_head().clone(), range.get_head().votes.body.digest);
         // The requests for a range header and for a chunk, and two kinds of response.
         let bulk_frames = [
-            encode(&(0u8, 7u64, 1000u32, hash, 0u8, 0u64, 1000u64)),
-            encode(&(0u8, 7u64, 1000u32, hash, 1u8, 0u64, 10u64)),
+            encode(&(
+                0u8,
+                kiravale_network::PROTOCOL_VERSION,
+                0u64,
+                7u64,
+                1000u32,
+                hash,
+                0u8,
+                0u64,
+                1000u64,
+            )),
+            encode(&(
+                0u8,
+                kiravale_network::PROTOCOL_VERSION,
+                0u64,
+                7u64,
+                1000u32,
+                hash,
+                1u8,
+                0u64,
+                10u64,
+            )),
             encode(&(1u8, 7u64, 0u8, range.into_header(), 0u8, head)),
             encode(&(1u8, 7u64, 2u8)),
         ];

@@ -259,6 +259,26 @@ impl LedgerReader {
         self.0.watch_read(result, || Some(start_offset)).map(Some)
     }
 
+    /// Returns the end of the first stored seal after `start_offset` that retires set `min_set_number`
+    /// or a later one.
+    pub fn find_seal_end(&self, start_offset: u64, min_set_number: u64) -> io::Result<Option<u64>> {
+        let (committee, (end_offset, height)) = (self.0.get_committee(), self.get_stream_end());
+        let later_sets = committee.iter_sets().take_while(|set| set.get_number() > min_set_number);
+        let mut seal_end = None;
+        for first_height in later_sets.map(|set| set.get_first_height()) {
+            let offset = match first_height.cmp(&height.next()) {
+                std::cmp::Ordering::Greater => continue,
+                std::cmp::Ordering::Equal => end_offset,
+                std::cmp::Ordering::Less => self.0.get_block_offset(first_height)?,
+            };
+            if offset <= start_offset {
+                break;
+            }
+            seal_end = Some(offset);
+        }
+        Ok(seal_end)
+    }
+
     /// Returns the unverified headers of the blocks at `heights`.
     pub fn read_headers(&self, heights: Range<Height>) -> io::Result<Vec<Header>> {
         if heights.start == Height(0) || heights.end > self.get_stream_end().1.next() {

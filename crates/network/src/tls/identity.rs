@@ -64,9 +64,9 @@ impl Identity {
         Self::build_server_config(Arc::new(certificates), Arc::new(NoClientAuth), &protocols)
     }
 
-    /// Builds the configuration that accepts links from the holders of `peer_keys` only.
-    pub fn build_peer_server_config(&self, peer_keys: Vec<PublicKey>) -> Arc<ServerConfig> {
-        let verifier = Arc::new(KeyVerifier::Pinned(peer_keys));
+    /// Builds the configuration that accepts links from the holder of any key. The caller must check which.
+    pub fn build_peer_server_config(&self) -> Arc<ServerConfig> {
+        let verifier = Arc::new(KeyVerifier::Unpinned);
         Self::build_server_config(self.peer_certificate.clone(), verifier, &[PEER_PROTOCOL])
     }
 
@@ -169,7 +169,7 @@ mod tests {
         for (client, server) in [(&valid, &invalid), (&invalid, &valid)] {
             let (client_socket, server_socket) = tokio::io::duplex(1 << 16);
             let connector = TlsConnector::from(client.build_peer_client_config(public_key));
-            let acceptor = TlsAcceptor::from(server.build_peer_server_config(vec![public_key]));
+            let acceptor = TlsAcceptor::from(server.build_peer_server_config());
             let (client, server) = tokio::join!(
                 connector.connect(crate::tls::get_server_name(), client_socket),
                 acceptor.accept(server_socket),

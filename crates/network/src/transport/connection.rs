@@ -12,21 +12,24 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
+use kiravale_types::Committee;
 use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::directory::{LinkRole, PeerLink};
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
 use super::handshake::{
-    PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip, open_channel,
+    OpenChannel, PeerConnection, PeerStream, dial_peer, inspect_socket, measure_round_trip,
+    open_channel,
 };
 use super::mailbox::Receiver;
 use super::send_queue::{OpenQueue, WriterStep};
 use super::session_link::SessionSetup;
+use super::set_exchange::{MIN_EXCHANGE_TIMEOUT, send_changes};
 use super::{Channel, FrameHandler, Peer, Transport};
 use crate::dialer::Dialer;
 use crate::session::TICK_INTERVAL;
@@ -171,16 +174,16 @@ impl<H: FrameHandler> Link<H> {
     async fn open_connection(
         &self,
         dialer: &mut Dialer<PeerConnection>,
-    ) -> io::Result<PeerConnection> {
+    ) -> io::Result<OpenChannel> {
         let replacement = self.replacement.lock().take();
         let connection = match replacement {
             Some(connection) => connection,
             None => dial_peer(&self.transport, dialer, &self.peer).await?,
         };
-        open_channel(&self.transport, connection, &self.peer, self.channel).await
+        open_channel(&self.transport, connection, self.channel).await
     }
 
-    async fn run_acceptor(&self, connections: &Receiver<'_, PeerConnection>) {
+    async fn run_acceptor(&self, connections: &Receiver<'_, OpenChannel>) {
         let mut stream = connections.receive_value().await;
         loop {
             let next_accept_time = Instant::now() + MIN_ACCEPT_INTERVAL;
@@ -197,8 +200,12 @@ impl<H: FrameHandler> Link<H> {
         }
     }
 
-    async fn serve_connection(&self, connection: PeerConnection) {
-        let PeerConnection { stream, round_trip } = connection;
+    async fn serve_connection(&self, opened: OpenChannel) {
+        let OpenChannel {
+            connection: PeerConnection { stream, round_trip },
+            committee,
+            peer_set_number,
+        } = opened;
         let (peer, channel) = (self.peer.get_member(), self.channel);
         let setup = if channel == Channel::Bulk {
             inspect_socket(&stream, |socket| SockRef::from(socket).try_clone()).map(Either::Right)
@@ -218,8 +225,14 @@ impl<H: FrameHandler> Link<H> {
                 // The writer goes first: the reader may use up the task's cooperative budget.
                 Ok(Either::Right(socket)) => tokio::select! {
                     biased;
-                    result = self.write_frames(writer, &queue) => result,
-                    result = self.read_frames(&mut reader, &socket, round_trip) => result,
+                    result = self.write_frames(writer, &queue, &committee, peer_set_number) => result,
+                    result = async {
+                        let exchange = self.transport.get_set_exchange();
+                        let changes =
+                            exchange.receive_changes(&mut reader, committee.clone(), peer_set_number);
+                        timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), changes).await??;
+                        self.read_frames(&mut reader, &socket, round_trip).await
+                    } => result,
                 },
             }
         };
@@ -295,9 +308,13 @@ impl<H: FrameHandler> Link<H> {
         &self,
         writer: WriteHalf<PeerStream>,
         queue: &OpenQueue<'_>,
+        committee: &Committee,
+        peer_set_number: u64,
     ) -> io::Result<Infallible> {
         let uplink = Some(self.transport.get_uplink().clone());
         let mut writer = create_writer(PacedStream::new(writer, uplink, || TrafficClass::CatchUp));
+        let has_key = || committee.find_validator(&self.peer.peer_key).is_some();
+        send_changes(&mut writer, committee, peer_set_number, has_key).await?;
         loop {
             match queue.wait_for_step().await {
                 WriterStep::WriteFrames => {

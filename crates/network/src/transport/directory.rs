@@ -12,7 +12,7 @@ use kiravale_types::{Committee, MemberId, PublicKey, SecretKey, ValidatorIndex};
 use rustls::ServerConfig;
 use tokio::sync::watch;
 
-use super::handshake::PeerConnection;
+use super::handshake::OpenChannel;
 use super::mailbox::Mailbox;
 use super::send_queue::SendQueue;
 use super::{Channel, Peer};
@@ -69,7 +69,7 @@ pub(super) struct PeerLink {
     /// By channel.
     pub queues: [SendQueue; Channel::ALL.len()],
     /// By channel, the connection that the listener has authenticated.
-    pub accepted_connections: [Mailbox<PeerConnection>; Channel::ALL.len()],
+    pub accepted_connections: [Mailbox<OpenChannel>; Channel::ALL.len()],
     /// The keepalive intervals that have ended since the last control frame.
     pub control_idle_count: AtomicU32,
 }
@@ -114,7 +114,6 @@ impl Directory {
         {
             let own_key = identity.get_public_key();
             let Some(own) = entries.iter().find(|entry| entry.key == own_key) else { continue };
-            let mut dialer_keys = Vec::new();
             for peer in entries.iter().filter(|peer| peer.member != own.member) {
                 let address = self.address_overrides.get(&peer.member);
                 let role = LinkRole {
@@ -127,7 +126,6 @@ impl Directory {
                     is_peer_key_current: peer.index.is_some(),
                     is_closed: false,
                 };
-                dialer_keys.extend((!role.is_dialer).then_some(peer.key));
                 let link = match previous.and_then(|table| table.links.get(&(own_key, peer.key))) {
                     Some(link) => {
                         link.role.send_if_modified(|it| std::mem::replace(it, role) != *it);
@@ -140,7 +138,7 @@ impl Directory {
                 }
                 links.insert((own_key, peer.key), link);
             }
-            link_servers.push((own_key, identity.build_peer_server_config(dialer_keys)));
+            link_servers.push((own_key, identity.build_peer_server_config()));
         }
         for (keys, link) in previous.iter().flat_map(|table| &table.links) {
             if !links.contains_key(keys) {

@@ -1,5 +1,4 @@
-//! Connection set-up: mutual TLS, then one hello in each direction, the dialer's first. On the
-//! bulk channel, the side in the later validator set then sends the changes that the other lacks.
+//! Connection set-up: mutual TLS, then one hello in each direction, the dialer's first.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -13,10 +12,10 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
-use super::directory::{LinkRole, PeerLink};
+use super::directory::{LinkRole, LinkTable, PeerLink};
 use super::{Channel, Transport};
 use crate::dialer::Dialer;
-use crate::handshake_limiter::HandshakeLimiter;
+use crate::handshake_limiter::{HandshakeLimiter, HandshakePermit};
 use crate::resolver::resolve_address;
 use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
@@ -44,6 +43,14 @@ pub(super) type PeerStream = TlsStream<BufReader<Socket>>;
 pub(super) struct PeerConnection {
     pub stream: PeerStream,
     pub round_trip: Duration,
+}
+
+/// A connection after both hellos.
+pub(super) struct OpenChannel {
+    pub connection: PeerConnection,
+    /// The set that this side's hello has named.
+    pub committee: Arc<Committee>,
+    pub peer_set_number: u64,
 }
 
 /// The limits of the two services of the peer port, of which ALPN selects one.
@@ -85,9 +92,8 @@ pub(super) async fn dial_peer(
 pub(super) async fn open_channel(
     transport: &Transport,
     PeerConnection { mut stream, round_trip }: PeerConnection,
-    peer: &PeerLink,
     channel: Channel,
-) -> io::Result<PeerConnection> {
+) -> io::Result<OpenChannel> {
     let handshake = async {
         let committee = transport.get_set_exchange().get_committee();
         let (own_hello, sent_at) = (Hello::new(&committee, channel), Instant::now());
@@ -95,8 +101,11 @@ pub(super) async fn open_channel(
         let peer_hello = Hello::read_from(&mut stream).await?;
         let round_trip = round_trip.min(sent_at.elapsed());
         own_hello.check_compatibility(&peer_hello)?;
-        transfer_set_changes(transport, &mut stream, committee, peer, &peer_hello).await?;
-        Ok(PeerConnection { stream, round_trip })
+        Ok(OpenChannel {
+            connection: PeerConnection { stream, round_trip },
+            committee,
+            peer_set_number: peer_hello.set_number,
+        })
     };
     timeout(scale_timeout(MIN_HELLO_TIMEOUT, round_trip), handshake).await?
 }
@@ -171,48 +180,65 @@ pub(super) async fn accept_peer(
         None => return Ok(()),
     };
     let started_at = Instant::now();
-    let mut stream: PeerStream =
-        timeout_at(deadline, start.into_stream(config.clone())).await??.into();
+    let stream: PeerStream = timeout_at(deadline, start.into_stream(config.clone())).await??.into();
     let round_trip = started_at.elapsed();
     let Some(own_key) = own_key else {
         return transport.get_set_exchange().run_exchange(stream, round_trip).await;
     };
-    let peer = find_peer_key(&stream)
-        .and_then(|peer_key| transport.get_table().links.get(&(own_key, peer_key)).cloned())
-        .ok_or_else(|| build_error("the certificate names no validator".to_owned()))?;
-    permit.refund_address();
-    #[cfg(feature = "fault-injection")]
-    transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), peer.get_member());
-    let handshake = async {
-        let peer_hello = Hello::read_from(&mut stream).await?;
-        let (channel, committee) =
-            (peer_hello.channel, transport.get_set_exchange().get_committee());
-        let own_hello = Hello::new(&committee, channel);
-        // The reply precedes the check, so that the dialer can log the cause of a refusal.
-        own_hello.write_to(&mut stream).await?;
-        own_hello.check_compatibility(&peer_hello)?;
-        transfer_set_changes(transport, &mut stream, committee, &peer, &peer_hello).await?;
-        let connection = PeerConnection { stream, round_trip };
-        peer.accepted_connections[channel as usize].replace_value(connection);
-        Ok(())
-    };
-    timeout_at(deadline, handshake).await?
+    let connection = PeerConnection { stream, round_trip };
+    timeout_at(deadline, accept_channel(transport, connection, own_key, permit)).await?
 }
 
-/// `committee` is the set of this side's hello.
-async fn transfer_set_changes(
+/// A dialer with an unknown key that claims a later set may have rotated in it. Its connection waits,
+/// unread, for this validator to learn that set, which saves the round trips of another dial.
+async fn accept_channel(
     transport: &Transport,
-    stream: &mut PeerStream,
-    committee: Arc<Committee>,
-    peer: &PeerLink,
-    peer_hello: &Hello,
+    mut connection: PeerConnection,
+    own_key: PublicKey,
+    permit: HandshakePermit,
 ) -> io::Result<()> {
-    if peer_hello.channel != Channel::Bulk {
-        return Ok(());
+    let PeerConnection { stream, round_trip } = &mut connection;
+    let peer_key = find_peer_key(stream).ok_or(io::ErrorKind::InvalidData)?;
+    let refuse_key =
+        || build_error(format!("key {peer_key} is not that of a member with a lower id"));
+    let find_link = |table: &LinkTable| {
+        table.links.get(&(own_key, peer_key)).filter(|it| !it.role.borrow().is_dialer).cloned()
+    };
+    let table = transport.get_table();
+    let known_link = find_link(&table);
+    #[cfg(feature = "fault-injection")]
+    let emulate_link = |stream: &PeerStream, link: &PeerLink| {
+        transport.get_emulator().assign_peer(stream.get_ref().0.get_ref(), link.get_member());
+    };
+    #[cfg(feature = "fault-injection")]
+    known_link.iter().for_each(|link| emulate_link(stream, link));
+    let peer_hello = Hello::read_from(stream).await?;
+    let Hello { channel, set_number: peer_set_number, ledger_id, .. } = peer_hello;
+    let is_ahead = ledger_id == *table.committee.get_ledger_id()
+        && peer_set_number > table.committee.get_number();
+    if known_link.is_none() && !is_ahead {
+        return Err(refuse_key());
     }
-    let is_authorized = committee.find_validator(&peer.peer_key).is_some();
-    let exchange = transport.get_set_exchange();
-    exchange.transfer_changes(stream, committee, peer_hello.set_number, || is_authorized).await
+    let committee = transport.get_set_exchange().get_committee();
+    let own_hello = Hello::new(&committee, channel);
+    // The reply precedes the check, so that the dialer can log the cause of a refusal.
+    own_hello.write_to(stream).await?;
+    own_hello.check_compatibility(&peer_hello)?;
+    let mut tables = transport.0.table.subscribe();
+    let has_link = tables.wait_for(|table| find_link(table).is_some());
+    drop(timeout(scale_timeout(MIN_HELLO_TIMEOUT, *round_trip), has_link).await);
+    let link = find_link(&transport.get_table()).ok_or_else(refuse_key)?;
+    permit.refund_address();
+    #[cfg(feature = "fault-injection")]
+    if known_link.is_none() {
+        emulate_link(stream, &link);
+    }
+    link.accepted_connections[channel as usize].replace_value(OpenChannel {
+        connection,
+        committee,
+        peer_set_number,
+    });
+    Ok(())
 }
 
 pub(super) fn inspect_socket<T>(stream: &PeerStream, inspect: impl FnOnce(&TcpStream) -> T) -> T {

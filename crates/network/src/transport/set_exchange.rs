@@ -24,7 +24,7 @@ use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
 
 /// The changes that have arrived by then are kept, and the next exchange continues after them.
-const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const MIN_EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_GREETING_BYTES: u32 = 1 << 10;
 /// A change of 256 validators has 200 KB.
 const MAX_CHANGE_BYTES: u32 = 512 << 10;
@@ -134,22 +134,14 @@ impl SetExchange {
         timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), exchange).await?
     }
 
-    /// Sends the changes that the peer lacks, or applies those that it sends. The peer has been told
-    /// the number of `committee`. Cancellation keeps the changes that have verified.
-    pub(super) async fn transfer_changes(
+    /// Applies the changes that a peer in a later set sends, after it has been told the number of
+    /// `committee`. Cancellation keeps the changes that have verified.
+    pub(super) async fn receive_changes(
         &self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        stream: &mut (impl AsyncRead + Unpin),
         committee: Arc<Committee>,
         peer_set_number: u64,
-        is_peer_authorized: impl FnOnce() -> bool,
     ) -> io::Result<()> {
-        if peer_set_number < committee.get_number() && !is_peer_authorized() {
-            let message = format!("peer has no key of validator set {}", committee.get_number());
-            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-        }
-        for change in committee.get_changes_after(peer_set_number) {
-            write_value(stream, &change).await?;
-        }
         let mut proven = ProvenSet { exchange: self, committee };
         while proven.committee.get_number() < peer_set_number {
             let change = read_value(stream, MAX_CHANGE_BYTES).await?;
@@ -182,7 +174,8 @@ impl SetExchange {
                 && key.verify(&peer_binding.get_signing_message(&ledger_id), signature)
         };
         let has_key = || peer.proofs.iter().flatten().any(is_authorized);
-        self.transfer_changes(stream, committee.clone(), peer.set_number, has_key).await?;
+        send_changes(stream, committee, peer.set_number, has_key).await?;
+        self.receive_changes(stream, committee.clone(), peer.set_number).await?;
         stream.shutdown().await
     }
 
@@ -207,6 +200,23 @@ impl ChannelBinding {
         let is_dialer = matches!(stream, TlsStream::Client(_));
         Ok(Self { keying_material: material.map_err(io::Error::other)?, is_dialer })
     }
+}
+
+/// Sends the changes that a peer in an earlier set lacks, if it `has_key` of `committee`.
+pub(super) async fn send_changes(
+    stream: &mut (impl AsyncWrite + Unpin),
+    committee: &Committee,
+    peer_set_number: u64,
+    has_key: impl FnOnce() -> bool,
+) -> io::Result<()> {
+    if peer_set_number < committee.get_number() && !has_key() {
+        let message = format!("peer has no key of validator set {}", committee.get_number());
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+    }
+    for change in committee.get_changes_after(peer_set_number) {
+        write_value(stream, &change).await?;
+    }
+    Ok(())
 }
 
 async fn connect_peer(

@@ -20,7 +20,7 @@ mod voting_preconditions;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Message, Phase};
+use kiravale_consensus::{Event, LinkEvent, Message, Phase};
 use kiravale_types::{Committee, ValidatorIndex};
 use tokio::time::sleep;
 
@@ -32,6 +32,8 @@ use crate::peers::discovery::SetDiscovery;
 
 /// How long a voting core may fetch the data of a proven seal. Dropping it costs its uncommitted batches.
 const SEAL_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a starting core. The answer to its first range request directly follows the proof.
+const FIRST_RANGE_TIMEOUT: Duration = Duration::from_millis(200);
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Decides when the validator must change its set, its key or its role.
@@ -76,12 +78,18 @@ impl SetWatcher {
         let newest = self.discovery.get_newest_set();
         let changes = newest.get_changes_after(self.discovery.committee.get_number());
         let Some((own_index, seal)) = self.voting_index.zip(changes.first()) else { return };
+        let committee = &self.discovery.committee;
+        let key = committee.get_validators()[own_index.as_usize()].validator.public_key;
         while self.core.get_status().missing_height < Some(seal.head.header.height) {
-            self.core.push_event(Event::Message(own_index, Message::Head(seal.head.clone())));
+            self.core.push_event(Event::Link(
+                key,
+                LinkEvent::Message(committee.get_number(), Message::Head(seal.head.clone())),
+            ));
             sleep(STATUS_CHECK_INTERVAL).await;
         }
-        if changes.len() == 1 && self.core.get_status().phase == Phase::Voting {
-            sleep(SEAL_FETCH_TIMEOUT).await;
+        if changes.len() == 1 {
+            let is_voting = self.core.get_status().phase == Phase::Voting;
+            sleep(if is_voting { SEAL_FETCH_TIMEOUT } else { FIRST_RANGE_TIMEOUT }).await;
         }
     }
 

@@ -65,6 +65,10 @@ impl SetTasks {
         let (catch_up_goal, goal) = watch::channel(CatchUpGoal::default());
         let follower_client = (!is_voter).then(|| client.clone());
         tasks.spawn_on(services.catch_up.start_downloads(follower_client, goal), catch_up_runtime);
+        tasks.spawn_on(
+            services.catch_up.request_first_range(catch_up_goal.clone()),
+            catch_up_runtime,
+        );
         let quorum_client = create_quorum_client(consortium.clone(), key, &directory.config)?;
         tasks.spawn_on(api.clone().query_latest_heads(quorum_client), catch_up_runtime);
         match watcher.voting_index {

@@ -3,14 +3,17 @@
 use std::fs;
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use kiravale_client::{Client, ClientConfig, Consortium};
 use kiravale_consensus::{Message, Record, StateRecord, decode_log};
-use kiravale_ledger::{Disk, Recovery, StorageKey, VoteLog};
+use kiravale_ledger::{Disk, RangeHeader, Recovery, StorageKey, VoteLog};
+use kiravale_network::PROTOCOL_VERSION;
 use kiravale_node::{DataDirectory, FaultSettings, NodeConfig};
+use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{Addresses, GovernanceAction, GovernanceEntry};
 use kiravale_types::key_file::write_key_file;
-use kiravale_types::{ValidatorSetHistory, VoteKind};
+use kiravale_types::{ValidatorIndex, ValidatorSetHistory, VoteKind};
 
 use crate::fixture::Cluster;
 
@@ -48,6 +51,40 @@ fn commits_a_seal_that_no_peer_serves() {
     cluster.start_node(ABSENT);
     cluster.submit_records(4, 512);
     cluster.assert_ledgers_match_certificates();
+}
+
+/// The request is encoded by hand, because its format is frozen.
+#[test]
+fn a_range_has_no_block_of_a_set_or_protocol_that_its_client_may_not_know() {
+    let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
+    change_validator_set(&cluster);
+    let history_path = cluster.get_path(0).join(DataDirectory::VOTE_LOG_DIRECTORY);
+    cluster.wait_until(|| history_path.join(ValidatorSetHistory::FILE_NAME).exists());
+    cluster.submit_records(4, 512);
+    let TestConsortium { genesis, validator_keys, .. } = &cluster.consortium;
+    let (consortium, key) = (Consortium::new(genesis.clone()), Arc::new(validator_keys[1].clone()));
+    let server = cluster.run_with_timeout(async {
+        let client = Client::new(consortium.clone(), key, ClientConfig::default()).unwrap();
+        let server = client.select_validator(ValidatorIndex(0));
+        server.fetch_set_changes().await.unwrap();
+        server
+    });
+    let first_height = consortium.get_committee().get_first_height();
+    cluster.wait_for_status(|status| status.height >= first_height);
+    let fetch_range = |protocol_version: u16, set_number: u64, start_offset: u64| {
+        let query = (0u8, start_offset, 1u64 << 20);
+        let request = encode(&(protocol_version, set_number, 7u64, u32::MAX, [0u8; 32], query));
+        let response = cluster.run_with_timeout(server.send_catch_up_request(request.into()));
+        let response = response.unwrap().unwrap();
+        Some(RangeHeader::deserialize(&mut response.strip_prefix(&[0])?).unwrap())
+    };
+    let get_next_height = |range: &RangeHeader| range.blocks.last().unwrap().header.height.next();
+    let old_set_range = fetch_range(PROTOCOL_VERSION, 0, 0).unwrap();
+    assert_eq!(get_next_height(&old_set_range), first_height);
+    cluster.wait_until(|| fetch_range(PROTOCOL_VERSION, 1, old_set_range.byte_count).is_some());
+    assert!(fetch_range(PROTOCOL_VERSION, 0, old_set_range.byte_count).is_none());
+    assert_eq!(get_next_height(&fetch_range(PROTOCOL_VERSION + 1, 1, 0).unwrap()), first_height);
+    assert!(get_next_height(&fetch_range(PROTOCOL_VERSION, 1, 0).unwrap()) > first_height);
 }
 
 /// Registers the API address of the first member under a host name.

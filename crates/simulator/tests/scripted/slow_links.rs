@@ -192,12 +192,11 @@ fn sequencer_that_is_elected_among_over_f_slow_or_suspended_validators_is_not_re
     );
 }
 
-/// An open bug. Connections that lose their queued packets stall until the transport's shortest silence
-/// timeout. The simulator has no transport, so the script blocks new packets for that long.
+/// Connections that lose their queued packets stall until the transport replaces them. The simulator
+/// has no transport, so the script blocks new packets for its replacement delay, a tick and a redial.
 #[test]
-#[should_panic(expected = "commits resume more than 5 s after the round trip ended")]
 fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
-    const SILENCE_TIMEOUT: Duration = Duration::from_millis(3400);
+    const REPLACEMENT_DELAY: Duration = Duration::from_millis(2100);
     for failed_node in 0..4 {
         run_optimistic(|script| {
             let mut nodes = script.list_nodes();
@@ -210,7 +209,7 @@ fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
             script.set_link_faults(&nodes, &nodes, LinkFaults::BLOCKED);
             script.kill_node(nodes.remove(failed_node));
             let ended_at = script.get_now();
-            script.run_for(SILENCE_TIMEOUT)?;
+            script.run_for(REPLACEMENT_DELAY)?;
             set_round_trip(script, &nodes, Duration::ZERO);
             script.require_commit(&nodes, COMMIT_RESUME_TIMEOUT)?;
             let delay = script.get_now() - ended_at;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use kiravale_network::PROTOCOL_VERSION;
+use kiravale_network::SYNC_PROTOCOL_VERSION;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{DecodeError, PublicKey};
 use parking_lot::Mutex;
@@ -16,11 +16,6 @@ use super::{Request, Response};
 /// Serializes the requests of each follower, so that it gets the share of one peer.
 pub(super) type FollowerLocks = Mutex<HashMap<PublicKey, Arc<tokio::sync::Mutex<()>>>>;
 
-/// Encodes `request` for the API, which has no handshake that carries the version.
-pub(super) fn encode_follower_request(request: Request) -> Bytes {
-    encode(&(PROTOCOL_VERSION, request)).into()
-}
-
 impl Responder {
     /// Answers an encoded request that the follower with `key` sent through the API.
     pub async fn answer_follower(
@@ -28,8 +23,10 @@ impl Responder {
         key: PublicKey,
         frame: &[u8],
     ) -> Result<Bytes, DecodeError> {
-        let Ok((PROTOCOL_VERSION, request)) = decode(frame) else {
-            let cause = format!("expected validator protocol version {PROTOCOL_VERSION}");
+        let Ok(request @ Request { protocol_version: SYNC_PROTOCOL_VERSION.., .. }) = decode(frame)
+        else {
+            let cause =
+                format!("expected validator protocol version {SYNC_PROTOCOL_VERSION} or later");
             return Err(DecodeError(cause));
         };
         let received_at = Instant::now();

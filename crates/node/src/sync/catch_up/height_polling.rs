@@ -8,12 +8,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kiravale_client::{Client, Error, ValidatorClient};
 use kiravale_network::PROTOCOL_VERSION;
-use kiravale_types::encoding::decode;
+use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Committee, Digest, Height, PublicKey, ValidatorIndex, ValidatorSet};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::followers::encode_follower_request;
 use super::{CatchUpGoal, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
 
@@ -83,8 +82,15 @@ async fn poll_height(
 ) -> (ValidatorClient, Result<Option<HeightReport>, Refusal>) {
     sleep(delay).await;
     let (started_at, query) = (Instant::now(), Query::Height);
-    let request = Request { request_id: 0, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query };
-    let mut answer = client.send_catch_up_request(encode_follower_request(request)).await;
+    let request = Request {
+        protocol_version: PROTOCOL_VERSION,
+        set_number: 0,
+        request_id: 0,
+        timeout_ms: u32::MAX,
+        recent_head: Digest::ZERO,
+        query,
+    };
+    let mut answer = client.send_catch_up_request(encode(&request).into()).await;
     // A follower with a refused key cannot learn rotated keys, but a key succession proves the refusal.
     if answer.as_ref().is_err_and(Error::is_unknown_server_key) {
         sleep(SET_QUERY_DELAY).await;

@@ -9,6 +9,7 @@ mod ancestry;
 mod chunk;
 mod client;
 mod download;
+mod first_request;
 mod followers;
 mod hedging;
 mod height_polling;
@@ -85,7 +86,7 @@ pub struct CatchUp {
     requester: watch::Sender<Arc<Requester>>,
 }
 
-/// A frame. The transport's handshake carries the version of this format.
+/// A frame. Its format is frozen: see [`kiravale_network::SYNC_PROTOCOL_VERSION`].
 #[derive(BorshSerialize, BorshDeserialize)]
 enum BulkMessage {
     Request(Request),
@@ -94,6 +95,10 @@ enum BulkMessage {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Request {
+    /// If it is not the server's, a range ends at every seal, because any may activate another protocol.
+    protocol_version: u16,
+    /// The newest set that the client knows. It gets no block of a later one.
+    set_number: u64,
     request_id: u64,
     /// The server discards a request that has been queued for this long.
     timeout_ms: u32,

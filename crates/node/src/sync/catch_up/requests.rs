@@ -9,7 +9,7 @@ use std::time::Instant;
 use kiravale_client::Client;
 use kiravale_consensus::Event;
 use kiravale_ledger::{LedgerReader, VerifiedHeader};
-use kiravale_network::{Channel, Transport};
+use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{CertifiedHead, Committee, Position, ValidatorIndex, ValidatorSet};
@@ -19,7 +19,6 @@ use tokio::sync::{Notify, oneshot};
 use super::ancestry::ProvenHashes;
 use super::chunk::{Chunk, RecentHead, get_recent_hash};
 use super::download::run_blocking;
-use super::followers::encode_follower_request;
 use super::hedging::{HedgePolicy, fetch_hedged};
 use super::sources::{MAX_TIMEOUT, SourceSelector};
 use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
@@ -33,6 +32,8 @@ pub(super) struct Requester {
     pub proven_hashes: ProvenHashes,
     transport: Transport,
     follower_client: Option<Client>,
+    /// Peers answer no request on the links of a candidate.
+    is_in_set: bool,
     pub reader: LedgerReader,
     core: CoreHandle,
     /// The highest certificate that a source has sent.
@@ -73,6 +74,7 @@ impl Requester {
             proven_hashes: ProvenHashes::default(),
             transport: context.transport.clone(),
             follower_client,
+            is_in_set: context.membership.borrow().find_own_index().is_some(),
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
@@ -243,7 +245,7 @@ impl Requester {
         source: ValidatorIndex,
         request: Request,
     ) -> Option<Response> {
-        let frame = encode_follower_request(request);
+        let frame = encode(&request).into();
         let answer = client.select_validator(source).send_catch_up_request(frame).await;
         if client.get_consortium().get_set_number() != self.committee.get_number() {
             // This requester is about to be replaced.
@@ -282,15 +284,24 @@ impl PendingRequest<'_> {
         let Self { requester, source, request_id, .. } = *self;
         let (timeout_ms, recent_head) =
             (MAX_TIMEOUT.as_millis() as u32, get_recent_hash(&self.recent_head));
-        let request = Request { request_id, timeout_ms, recent_head, query };
+        let request = Request {
+            protocol_version: PROTOCOL_VERSION,
+            set_number: requester.committee.get_number(),
+            request_id,
+            timeout_ms,
+            recent_head,
+            query,
+        };
         let exchange = async {
-            if let Some(client) = &requester.follower_client {
+            let member = requester.committee.get_member_id(source)?;
+            if let Some(client) = &requester.follower_client
+                && !(requester.is_in_set && requester.transport.is_connected(member, Channel::Bulk))
+            {
                 return requester.call_api(client, source, request).await;
             }
             let (sender, response) = oneshot::channel();
             requester.receivers.lock().insert((source, request_id), sender);
             let frame = encode(&BulkMessage::Request(request));
-            let member = requester.committee.get_member_id(source)?;
             requester.transport.send_bulk(member, frame.into()).await.ok()?;
             response.await.ok()
         };

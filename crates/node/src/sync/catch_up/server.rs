@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
-use kiravale_network::{Channel, Transport};
+use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
 use kiravale_types::{Digest, Height, MemberId, Position};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -113,10 +113,25 @@ impl Responder {
         task.await.ok()
     }
 
-    fn read_response(&self, Request { recent_head, query, .. }: Request) -> io::Result<Response> {
+    fn read_response(
+        &self,
+        Request { protocol_version, set_number, recent_head, query, .. }: Request,
+    ) -> io::Result<Response> {
         match query {
             Query::Header { start_offset, byte_count } => {
-                let header = self.reader.export_range(start_offset, byte_count)?;
+                let min_set_number =
+                    if protocol_version == PROTOCOL_VERSION { set_number } else { 0 };
+                let seal_end = self.reader.find_seal_end(start_offset, min_set_number)?;
+                let range_bytes =
+                    seal_end.map_or(byte_count, |end| byte_count.min(end - start_offset));
+                let (header, committee) = (
+                    self.reader.export_range(start_offset, range_bytes)?,
+                    self.reader.get_committee(),
+                );
+                let header = header.filter(|it| {
+                    committee.get_set_at_height(it.get_last_header().height).get_number()
+                        <= set_number
+                });
                 let (header, head) =
                     header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
                 let (Range { start, end }, header) = (header.get_positions(), header.into_header());

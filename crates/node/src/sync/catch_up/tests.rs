@@ -353,7 +353,7 @@ fn certify_blocks(
 }
 
 #[tokio::test]
-async fn a_follower_with_another_protocol_version_or_none_is_refused() {
+async fn a_follower_is_served_in_every_protocol_version_since_the_format_froze() {
     let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
     let (committee, key) = (fixture.committee.clone(), fixture.validator_keys[0].get_public_key());
     let mut ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
@@ -361,9 +361,12 @@ async fn a_follower_with_another_protocol_version_or_none_is_refused() {
     let responder = spawn_responder(&fixture, &ledger, &CoreHandle::new(Default::default()));
     let request = build_header_request(0);
     let count_blocks = |frame| count_served_blocks(&responder, key, frame);
-    assert_eq!(count_blocks(encode(&request)).await, None);
-    for (version, expected) in (PROTOCOL_VERSION - 1..).zip([None, Some(2), None]) {
-        assert_eq!(count_blocks(encode(&(version, request))).await, expected);
+    assert_eq!(count_blocks(encode(&request)[size_of::<u16>()..].to_vec()).await, None);
+    for (version, expected) in (3..).zip([None, Some(2), Some(2)]) {
+        assert_eq!(
+            count_blocks(encode(&Request { protocol_version: version, ..request })).await,
+            expected
+        );
     }
 }
 
@@ -384,7 +387,14 @@ fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle)
 
 fn build_header_request(start_offset: u64) -> Request {
     let query = Query::Header { start_offset, byte_count: RANGE_BYTES };
-    Request { request_id: 7, timeout_ms: u32::MAX, recent_head: Digest::ZERO, query }
+    Request {
+        protocol_version: PROTOCOL_VERSION,
+        set_number: 0,
+        request_id: 7,
+        timeout_ms: u32::MAX,
+        recent_head: Digest::ZERO,
+        query,
+    }
 }
 
 async fn count_served_blocks(
