@@ -37,6 +37,7 @@ new member has no id until its seal, so links name a candidate by its key.
 | Receipt query | 3 `member_request`, 4 `stream` |
 | Offense | 4 `false_absence` |
 | Exit status | 5 stream rejection, 6 the end of a stored ledger is unknown, 7 incomplete cross-check |
+| Vote log file version | 3, with parity slots |
 | `ledger/format` | 4, with the manifest and the storage secret |
 
 ## Governance
@@ -66,9 +67,9 @@ add `sync_duration_ms: u16` for the election. A handover keeps its layout.
 |---|---|
 | query `member_request` | `member: string`, `request_id: uuid`. It matches the records of every client key of that member |
 | query `stream` | `stream_id: digest`. It matches the entries that made a version of that stream |
-| offense `false_absence` | a false response, `member_proof: list<certificate>` for the signer of the omitted entry |
+| offense `false_absence` | a false response, and a member proof under one head for the signer of the omitted entry |
 
-A false response may accuse any registered key, so that it covers replicas.
+A false response may accuse an auditor's key, so that it covers replicas.
 
 ## Streams
 

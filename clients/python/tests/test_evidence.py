@@ -13,7 +13,7 @@ from interceptor import Call, Interceptor
 from kiravale import CertifiedHead, Client, ClientConfig, Entry, EntryKind, Evidence, Record, Signer
 from kiravale.crypto import build_statement
 from kiravale.encoding import decode_binary, encode_binary
-from kiravale.receipt import RECEIPT_TAG, Receipt, RequestQuery, SearchContent
+from kiravale.receipt import RECEIPT_TAG, MemberRequestQuery, Receipt, RequestQuery, SearchContent
 
 #: The command's arguments, and the same read with the Python SDK.
 Read = tuple[str, Callable[[Client, Entry], object]]
@@ -106,7 +106,8 @@ def deny_lookups(
         if is_lookup and call.validator_index == 0 and is_denied(query := call.requests[0]):
             denied_queries.append(RequestQuery(query.client, record.request_id))
             head = decode_binary(CertifiedHead, response.found.head)
-            search = SearchContent(denied_queries[-1], 0, head.header.entry_count, (), ())
+            claim = MemberRequestQuery(query.member, record.request_id)
+            search = SearchContent(claim, 0, head.header.entry_count, (), ())
             body = encode_binary(Receipt(query.recent_head, head, search))
             signature = await signer.sign_message(build_statement(RECEIPT_TAG, ledger_id, body))
             response.absent_at_head = encode_binary(head)
@@ -178,7 +179,6 @@ def test_a_lie_only_to_reads_that_are_dated_before_a_clearance_is_flagged(tmp_pa
             pytest.fail("the lie after the clearance is not flagged")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an absence receipt covers one key")
 def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
     with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
