@@ -1,6 +1,7 @@
 """A new member that could not vote records no Match until the cause is removed."""
 
 import re
+import socket
 from collections.abc import Iterator
 from contextlib import ExitStack
 
@@ -8,6 +9,7 @@ import pytest
 
 from system_tests.support import TIMEOUT_S, Devnet, wait_until
 from system_tests.test_set_changes import (
+    get_first_address,
     get_set_number,
     occupy_address,
     reserve_address,
@@ -120,18 +122,7 @@ def test_a_mistyped_address_is_corrected_by_removal_and_new_keys(
         devnet.wait_until_voting(4)
 
 
-@pytest.mark.parametrize(
-    "is_firewalled",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, strict=True, reason="nobody dials a candidate (K297)"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_firewalled", [False, True])
 def test_one_fault_is_tolerated_after_a_match(
     new_devnet: Devnet, peer_address: str, is_firewalled: bool
 ) -> None:
@@ -153,10 +144,31 @@ def test_one_fault_is_tolerated_after_a_match(
             return
         wait_for_set(devnet, 1)
         devnet.stop_devnet_validator(3)
-        # The expected failure waits for the whole timeout, which is twice the promised recovery.
+        # The shorter timeout is twice the promised recovery.
         options = f"--timeout-s {10 if is_firewalled else TIMEOUT_S // 2} --payload x"
         command = f"kiravale submit --kind letter_of_credit --trade-id LC-1 {options}"
         output = devnet.run_script(f"{command} 2>&1 || true")
         if "has no certificate yet" in output:
             pytest.fail("nothing commits after one of five validators has stopped")
         assert "of 5 validators" in output
+
+
+def test_an_unreachable_candidate_holds_its_ports_and_blocks_no_set_change(
+    new_devnet: Devnet, peer_address: str
+) -> None:
+    devnet, address = new_devnet, peer_address.replace("127.0.0.1", "127.0.0.2")
+    devnet.run_script(f"""echo 'peer_listen_address = "{address}"' >> candidate/config.toml""")
+    description = (devnet.working_directory / "new.toml").read_text()
+    [(host, port)] = re.findall('api_address = "(.*):(.*)"', description)
+    with ExitStack() as stack:
+        start_refusing_candidate(devnet, stack, f"0 validators reach peer_address {peer_address}")
+        socket.create_connection((host, int(port)), TIMEOUT_S).close()
+        api_address = get_first_address(devnet, 0, "api_address").replace("127.0.0.1", "localhost")
+        devnet.run_script(
+            f"kiravale governance --key {devnet.get_governance_key(0)} change-addresses"
+            f" --member member-0 --peer-address {get_first_address(devnet, 0, 'peer_address')}"
+            f" --api-address {api_address}"
+        )
+        wait_for_set(devnet, 1)
+        command = "kiravale submit --kind letter_of_credit --trade-id LC-1 --payload x 2>&1"
+        assert "of 4 validators" in devnet.run_script(command)

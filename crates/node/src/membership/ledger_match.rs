@@ -1,6 +1,7 @@
 //! The Match of a validator that a quorum has added or reinstated (G3).
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use kiravale_ledger::CheckReport;
@@ -8,7 +9,6 @@ use kiravale_types::governance::GovernanceEntry;
 use tokio::time::sleep;
 
 use super::voting_preconditions::check_voting_preconditions;
-use crate::NodeConfig;
 use crate::membership::governance_submitter::GovernanceSubmitter;
 use crate::storage::data_directory::find_own_descriptor;
 use crate::storage::log_recovery::replace_lost_log;
@@ -25,7 +25,7 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 /// the key of `submitter`. It never returns.
 pub(crate) async fn submit_matches(
     submitter: GovernanceSubmitter,
-    config: NodeConfig,
+    is_api_bound: Arc<AtomicBool>,
     integrity: Arc<IntegrityContext>,
 ) {
     let GovernanceSubmitter { client, key, api } = &submitter;
@@ -43,13 +43,7 @@ pub(crate) async fn submit_matches(
         if lag > MAX_LAG || !is_awaited() {
             continue;
         }
-        if let Err(error) = check_voting_preconditions(&submitter, &config).await {
-            if logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
-                logged_at = Some(Instant::now());
-                let cause = format!("{error:#}");
-                tracing::error!(cause, "withholding the Match of a validator that could not vote");
-            }
-            sleep(RETRY_DELAY).await;
+        if !could_vote(&submitter, &is_api_bound, &mut logged_at).await {
             continue;
         }
         // After its linearizable read, the client knows every set in which the key can have voted (G5).
@@ -58,6 +52,8 @@ pub(crate) async fn submit_matches(
         let integrity = integrity.clone();
         let check = tokio::task::spawn_blocking(move || check_storage(&integrity, is_key_unused));
         let Ok(Some(CheckReport { height, head, .. })) = check.await else { continue };
+        // The re-read may have taken hours, and the seal directly follows the Match.
+        while is_awaited() && !could_vote(&submitter, &is_api_bound, &mut logged_at).await {}
         match submitter.submit_entry(&GovernanceEntry::Match { height, head }).await {
             Ok(certificate) => {
                 tracing::info!(%height, position = %certificate.entry.position, "recorded a Match");
@@ -66,6 +62,22 @@ pub(crate) async fn submit_matches(
         }
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// Returns `false` only after [`RETRY_DELAY`].
+async fn could_vote(
+    submitter: &GovernanceSubmitter,
+    is_api_bound: &AtomicBool,
+    logged_at: &mut Option<Instant>,
+) -> bool {
+    let Err(error) = check_voting_preconditions(submitter, is_api_bound).await else { return true };
+    if logged_at.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
+        *logged_at = Some(Instant::now());
+        let cause = format!("{error:#}");
+        tracing::error!(cause, "withholding the Match of a validator that could not vote");
+    }
+    sleep(RETRY_DELAY).await;
+    false
 }
 
 /// A candidate, for which `is_key_unused` holds, also needs a vote log. Without one it would have to rejoin

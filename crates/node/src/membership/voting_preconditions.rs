@@ -1,24 +1,28 @@
 //! What a validator checks before its Match, so that it does not join as one more fault.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kiravale_network::socket::bind_listener;
-use tokio::time::timeout;
+use kiravale_network::Channel;
+use kiravale_types::governance::Addresses;
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::NodeConfig;
 use crate::membership::governance_submitter::GovernanceSubmitter;
 
 /// The most by which the clocks of two correct validators differ (R5).
 const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Peers normally connect within this time after a candidate has bound its port.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Fails with the cause for which the validator could not vote.
 pub(super) async fn check_voting_preconditions(
     submitter: &GovernanceSubmitter,
-    config: &NodeConfig,
+    is_api_bound: &AtomicBool,
 ) -> Result<()> {
     let (key, state) = (&submitter.key, submitter.api.get_chain_state());
     let member = (state.registry.get_members().iter())
@@ -29,25 +33,47 @@ pub(super) async fn check_voting_preconditions(
         "the approved vrf_key of member {:?} is not derived from its validator key",
         member.validator.name
     );
-    // The validator already listens on a configured address, and on that of a member of its set.
-    if let (None, Some(addresses)) = (member.index, &member.validator.addresses) {
-        // Both stay bound until the end of the loop, because they may conflict with each other.
-        let mut listeners = Vec::new();
-        for (name, configured, address) in [
-            ("peer", config.peer_listen_address, &addresses.peer_address),
-            ("api", config.api_listen_address, &addresses.api_address),
-        ] {
-            if configured.is_none() {
-                listeners.push(bind_listener(address).await.with_context(|| {
-                    format!(
-                        "cannot listen on {name}_address {address:?}; behind NAT, set \
-                         peer_listen_address and api_listen_address"
-                    )
-                })?);
-            }
+    check_clock(submitter).await?;
+    let deadline = Instant::now() + CONNECTION_TIMEOUT;
+    loop {
+        let result =
+            check_reachability(submitter, is_api_bound, member.validator.addresses.as_ref());
+        if result.is_ok() || Instant::now() >= deadline {
+            return result;
         }
+        sleep(CONNECTION_CHECK_INTERVAL).await;
     }
-    check_clock(submitter).await
+}
+
+/// Fails unless it listens on both ports, and a quorum of the current set is connected to it.
+fn check_reachability(
+    submitter: &GovernanceSubmitter,
+    is_api_bound: &AtomicBool,
+    addresses: Option<&Addresses>,
+) -> Result<()> {
+    let (peer_address, api_address) = addresses
+        .map_or(("of the genesis file", "of the genesis file"), |it| {
+            (&it.peer_address, &it.api_address)
+        });
+    ensure!(
+        is_api_bound.load(Ordering::Relaxed),
+        "cannot listen on api_address {api_address}; behind NAT, set api_listen_address"
+    );
+    let context = submitter.api.get_context();
+    let (membership, transport) =
+        (context.get_membership(), context.transport.as_ref().context("is_replica is set")?);
+    let peers = membership.committee.get_validators().iter();
+    let connected_peers =
+        peers.filter(|peer| Channel::ALL.iter().all(|&it| transport.is_connected(peer.id, it)));
+    let (peer_count, own_count) =
+        (connected_peers.count(), usize::from(membership.find_own_index().is_some()));
+    let min_count = membership.committee.get_quorum() - own_count;
+    ensure!(
+        peer_count >= min_count,
+        "{peer_count} validators reach peer_address {peer_address}, expected at least {min_count}; \
+         check its firewall and, behind NAT, peer_listen_address"
+    );
+    Ok(())
 }
 
 /// Returns the first result on which f + 1 validators agree, and succeeds if there is none.

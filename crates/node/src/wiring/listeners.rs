@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::OptionFuture;
 use futures::{Stream, stream};
+use kiravale_ledger::LedgerReader;
 use kiravale_network::socket::bind_listener;
+use kiravale_types::governance::{Addresses, MemberStatus, Registry};
 use kiravale_types::{Committee, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -42,7 +44,7 @@ pub(crate) async fn bind_listeners(
 ) -> Result<Vec<TcpListener>> {
     let mut listeners = Vec::new();
     for address in
-        [Port::Peer, Port::Api].iter().flat_map(|it| it.find_address(config, committee, key))
+        [Port::Peer, Port::Api].iter().flat_map(|it| it.find_address(config, committee, key, None))
     {
         listeners.push(address.bind_listener().await?);
     }
@@ -75,11 +77,18 @@ impl Port {
         self,
         config: NodeConfig,
         mut membership: MembershipReceiver,
+        ledger: LedgerReader,
         set_listener: impl Fn(Option<TcpListener>) + Send + 'static,
     ) -> Result<Option<SocketAddr>> {
         let find_address = move |membership: &mut MembershipReceiver| {
             let membership = membership.borrow_and_update();
-            self.find_address(&config, &membership.committee, &membership.key)
+            let (state, key) = (ledger.get_chain_state(), &membership.key);
+            self.find_address(
+                &config,
+                &membership.committee,
+                key,
+                find_approved_addresses(&state.registry, key),
+            )
         };
         let mut address = find_address(&mut membership);
         let listener =
@@ -119,12 +128,13 @@ impl Port {
     }
 
     /// A retired `key` and a replica have no peer address. A retired key keeps its last API address,
-    /// because its peers may need the seal from it.
+    /// because its peers may need the seal from it. A candidate listens on its `approved` addresses.
     fn find_address(
         self,
         config: &NodeConfig,
         committee: &Committee,
         key: &SecretKey,
+        approved: Option<&Addresses>,
     ) -> Option<ListenAddress> {
         let descriptor = find_own_descriptor(committee, key);
         let is_retired =
@@ -132,8 +142,14 @@ impl Port {
         let (configured, registered) = match self {
             Self::Peer if is_retired || config.is_replica => return None,
             // A later set may have the key, and peers that have moved can pass it on only by dialing.
-            Self::Peer => (config.peer_listen_address, descriptor.map(|it| &it.peer_address)),
-            Self::Api => (config.api_listen_address, descriptor.map(|it| &it.api_address)),
+            Self::Peer => (
+                config.peer_listen_address,
+                descriptor.map(|it| &it.peer_address).or(approved.map(|it| &it.peer_address)),
+            ),
+            Self::Api => (
+                config.api_listen_address,
+                descriptor.map(|it| &it.api_address).or(approved.map(|it| &it.api_address)),
+            ),
         };
         configured
             .map(ListenAddress::Configured)
@@ -149,6 +165,14 @@ impl ListenAddress {
         };
         bind_listener(&address).await.with_context(|| format!("cannot listen on {address:?}"))
     }
+}
+
+fn find_approved_addresses<'a>(registry: &'a Registry, key: &SecretKey) -> Option<&'a Addresses> {
+    let (public_key, mut members) = (key.get_public_key(), registry.get_members().iter());
+    let member = members.find(|it| {
+        it.validator.keys.public_key == public_key && it.status != MemberStatus::Removed
+    })?;
+    member.validator.addresses.as_ref()
 }
 
 fn log_bind_error(error: &anyhow::Error, membership: &MembershipReceiver) {

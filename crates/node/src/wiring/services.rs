@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use kiravale_ledger::Ledger;
@@ -49,6 +50,7 @@ pub(super) struct Services {
     pub catch_up: Arc<CatchUp>,
     pub integrity: Arc<IntegrityContext>,
     pub serving_height: ServingHeight,
+    pub is_api_bound: Arc<AtomicBool>,
     pub spawner: WorkerSpawner,
     /// They stop in reverse order, so each finishes the work of the later ones.
     workers: Vec<Worker>,
@@ -143,6 +145,7 @@ impl Services {
                 report_failure: environment.report_failure.clone(),
             },
             serving_height: ServingHeight::default(),
+            is_api_bound: Arc::default(),
             workers: Vec::new(),
             membership,
             core,
@@ -177,14 +180,22 @@ impl Services {
         let (api_listeners, receiver) = mpsc::unbounded_channel();
         self.api_runtime.spawn(self.api.clone().serve(accept_streams(receiver), wrap_stream));
         let (config, transport) = (&environment.directory.config, self.transport.clone());
-        let peer =
-            Port::Peer.start_listening(config.clone(), self.membership.subscribe(), move |it| {
-                transport.set_listener(it)
-            });
-        let api =
-            Port::Api.start_listening(config.clone(), self.membership.subscribe(), move |it| {
+        let (ledger, is_api_bound) = (&self.api.get_context().ledger, self.is_api_bound.clone());
+        let peer = Port::Peer.start_listening(
+            config.clone(),
+            self.membership.subscribe(),
+            ledger.clone(),
+            move |it| transport.set_listener(it),
+        );
+        let api = Port::Api.start_listening(
+            config.clone(),
+            self.membership.subscribe(),
+            ledger.clone(),
+            move |it| {
+                is_api_bound.store(it.is_some(), Ordering::Relaxed);
                 _ = api_listeners.send(it)
-            });
+            },
+        );
         self.api_runtime.block_on(async { Ok([peer.await?, api.await?]) })
     }
 

@@ -95,7 +95,7 @@ impl SetTasks {
             GovernanceSubmitter { client: client.clone(), key: key.clone(), api: api.clone() };
         tasks.spawn(submit_matches(
             submitter.clone(),
-            directory.config.clone(),
+            services.is_api_bound.clone(),
             services.integrity.clone(),
         ));
         tasks.spawn(monitor.damage_reporter.clone().report_findings(submitter));
