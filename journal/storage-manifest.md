@@ -62,7 +62,8 @@ converted again, so an earlier release can still run. No segment is written. A c
 | Records for 256 votes | 17 KB for each sync of any ledger, and a migration that rewrites 11 GB |
 | Rewrite the file when the set outgrows it | The same 11 GB, during a set change |
 | Length-prefixed records | No bisection, and a repair cannot replace a record by a longer one |
-| **A record that is too long refers to its votes in a second file** | No migration. The record keeps the header and the offset |
+| A pointer into an append-only file of votes | Each repair leaves bytes that no check covers, and that file needs its own copy of a last sector |
+| **A certificate that is too long continues in a slot with the same index** | No migration, no allocation, and no file up to 64 validators. Slots are sparse, and share no sector |
 
 **File identities and verification times** change one segment at a time, long after the sync that closed it. They belong in a table with one MAC-authenticated
 record per closed segment, overwritten in place with no fsync. A lost or older record makes that segment count as changed or as least recently verified, so it only causes a read.

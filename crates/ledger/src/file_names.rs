@@ -36,7 +36,11 @@ impl DirectoryKind {
                         .into_iter()
                         .any(has_name)
             }
-            Self::Ledger => ROOT_FILES.into_iter().any(has_name),
+            Self::Ledger => {
+                ROOT_FILES.into_iter().any(has_name)
+                    || matches!(stem, "certificates" | "retained-certificates")
+                        && is_number(extension, 8)
+            }
             Self::Segments => is_numbered(8, "segment"),
             Self::Index => {
                 is_numbered(8, "keys")

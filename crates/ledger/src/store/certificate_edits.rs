@@ -27,13 +27,12 @@ impl Shared {
     ) -> io::Result<()> {
         let file = self.certificates.get_file();
         let kept_count = head.map_or(Ok(0), |it| self.certificates.count_before(it.end_offset))?;
-        let record_count = file.count_records()?;
-        for index in file.skip_holes(kept_count.min(record_count)..record_count) {
-            let record = file.read_from_device(index..index + 1)?;
-            if let Ok(content) = file.verify_record(index, &record)
-                && !self.is_true_record(content, head)?
+        let record_count = file.records.count_records()?;
+        for index in file.records.skip_holes(kept_count.min(record_count)..record_count) {
+            if let Some(content) = file.read_content(index)?
+                && !self.is_true_record(&content, head)?
             {
-                self.record_restored_file(file.get_path());
+                self.record_restored_file(file.records.get_path());
                 break;
             }
         }

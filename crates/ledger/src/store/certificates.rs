@@ -11,13 +11,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::{CertifiedHead, Committee, Height};
 use parking_lot::Mutex;
 
-use super::block_codec::HEADER_BYTES;
-use super::fingerprints::Fingerprint;
+use super::certificate_file::CertificateFile;
 use super::layout::{CERTIFICATE_FILE, has_outdated_indexes, ignore_damage};
 use super::manifest::Manifest;
-use super::record_file::RecordFile;
 use crate::file_system::{BLOCK_BYTES, check_file_readable};
-use crate::{Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
+use crate::{Disk, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The last record may be torn, so [`read_newest_heads`] also reads the one before it.
 const NEWEST_RECORD_COUNT: usize = 2;
@@ -49,7 +47,7 @@ struct ErasureKey(StorageKey);
 
 /// Heights increase. Power loss and repairs can leave erased records, which readers skip.
 #[derive(Debug, Clone)]
-pub struct SparseFile(Arc<RecordFile>);
+pub struct SparseFile(Arc<CertificateFile>);
 
 /// The result of [`find_last_head`].
 #[derive(Debug, Clone)]
@@ -114,11 +112,11 @@ pub fn edit_heads(
     edit: impl Fn(StoredHead) -> Option<StoredHead>,
 ) -> io::Result<()> {
     let path = directory.join(CERTIFICATE_FILE);
-    let file = RecordFile::open(&Default::default(), &path, get_content_bytes(committee))?;
-    for index in 0..file.count_records()? {
-        match ignore_damage(file.read_value(index))?.and_then(&edit) {
-            Some(stored) => file.write_values(index, &[stored])?,
-            None => file.write_record(index, &vec![0; file.get_record_bytes()])?,
+    let file = CertificateFile::open(&Default::default(), &path, committee)?;
+    for index in 0..file.records.count_records()? {
+        match file.read_head(index)?.and_then(&edit) {
+            Some(stored) => file.write_head(index, &stored)?,
+            None => file.write_record(index, &vec![0; file.records.get_record_bytes()])?,
         }
     }
     Ok(())
@@ -137,13 +135,13 @@ pub fn replace_erasure_key(
     }
     let (key, next_key) = (ErasureKey::new(key), ErasureKey::new(next_key));
     let path = directory.join(CERTIFICATE_FILE);
-    let reader = RecordFile::open_read_only(&path, get_content_bytes(committee))?;
-    let writer = RecordFile::open(&Disk::default(), &path, get_content_bytes(committee))?;
-    for index in reader.skip_holes(0..reader.count_records()?) {
-        if ignore_damage(reader.read_value::<StoredHead>(index))?.is_some() {
+    let reader = CertificateFile::open_read_only(&path, committee)?;
+    let writer = CertificateFile::open(&Disk::default(), &path, committee)?;
+    for index in reader.records.skip_holes(0..reader.records.count_records()?) {
+        if reader.read_head(index)?.is_some() {
             continue;
         }
-        let record = reader.read_from_device(index..index + 1)?;
+        let record = reader.records.read_from_device(index..index + 1)?;
         for build_record in [ErasureKey::build_erased_record, ErasureKey::build_placeholder] {
             if record == build_record(&key, &reader, index) {
                 writer.write_record(index, &build_record(&next_key, &reader, index))?;
@@ -159,16 +157,16 @@ impl ErasureKey {
     }
 
     /// No [`StoredHead`] decodes from it.
-    fn build_erased_record(&self, file: &RecordFile, index: u64) -> Vec<u8> {
+    fn build_erased_record(&self, file: &CertificateFile, index: u64) -> Vec<u8> {
         let mut record = self.0.compute_mac(index, &[]).to_vec();
-        record.resize(file.get_record_bytes(), u8::MAX);
+        record.resize(file.records.get_record_bytes(), u8::MAX);
         record
     }
 
     /// Readers without the key see a missing record.
-    fn build_placeholder(&self, file: &RecordFile, index: u64) -> Vec<u8> {
+    fn build_placeholder(&self, file: &CertificateFile, index: u64) -> Vec<u8> {
         let mut record = self.0.compute_mac(index, &[b"placeholder"]).to_vec();
-        record.resize(file.get_record_bytes(), 0);
+        record.resize(file.records.get_record_bytes(), 0);
         record
     }
 }
@@ -207,8 +205,13 @@ pub fn read_newest_heads(
     let mut heads = manifest.list_heads();
     if let Some(SparseFile(file)) = ignore_damage(SparseFile::open_read_only(directory, committee))?
     {
-        for index in file.skip_holes(0..file.count_records()?).rev().take(NEWEST_RECORD_COUNT) {
-            heads.extend(ignore_damage(file.read_value::<StoredHead>(index))?);
+        for index in file
+            .records
+            .skip_holes(0..file.records.count_records()?)
+            .rev()
+            .take(NEWEST_RECORD_COUNT)
+        {
+            heads.extend(file.read_head(index)?);
         }
     }
     Ok(heads)
@@ -222,11 +225,8 @@ impl Certificates {
         checkpoint_count: u64,
     ) -> io::Result<Self> {
         let path = directory.join(CERTIFICATE_FILE);
-        let file = options.disk.open_file(&path, Fingerprint::read(&path)?.length)?;
         Ok(Self {
-            sparse_file: SparseFile(
-                RecordFile::new(file, &path, get_content_bytes(committee)).into(),
-            ),
+            sparse_file: SparseFile(CertificateFile::open(&options.disk, &path, committee)?.into()),
             interval_bytes: options.certificate_interval_bytes,
             erasure_key: ErasureKey::new(&options.key),
             checkpoint_count,
@@ -234,7 +234,7 @@ impl Certificates {
         })
     }
 
-    pub fn get_file(&self) -> &RecordFile {
+    pub fn get_file(&self) -> &CertificateFile {
         &self.sparse_file.0
     }
 
@@ -249,18 +249,19 @@ impl Certificates {
         let sparse_end_offset = head.map_or(0, |head| head.end_offset);
         let first_index =
             head.map_or(Ok(0), |head| self.find_head_index(head.end_offset, synced_offset))?;
-        let is_head_moved = self.sparse_file.0.read_from_device(first_index..first_index + 1)?
-            == self.build_erased_record(first_index);
+        let is_head_moved =
+            self.sparse_file.0.records.read_from_device(first_index..first_index + 1)?
+                == self.build_erased_record(first_index);
         self.erase_torn_records((first_index, sparse_end_offset), synced_offset)?;
         let sparse_count = first_index + u64::from(head.is_some());
         if let Some(head) = head {
             // An equal certificate that is already there is left alone: overwriting could tear it.
-            let existing = ignore_damage(self.sparse_file.0.read_value::<StoredHead>(first_index))?;
+            let existing = self.sparse_file.0.read_head(first_index)?;
             let is_stored = existing.is_some_and(|existing| {
                 existing.head.header == head.head.header && existing.is_valid(committee)
             });
             if !is_stored {
-                self.sparse_file.0.write_values(first_index, &[head])?;
+                self.sparse_file.0.write_head(first_index, head)?;
             }
         }
         // A repair may have stored the head in an earlier record, which would now be out of order.
@@ -272,10 +273,10 @@ impl Certificates {
             file.sync_data()?;
             match is_head_moved {
                 true => self.erase_record(index)?,
-                false => file.write_record(index, &vec![0; file.get_record_bytes()])?,
+                false => file.write_record(index, &vec![0; file.records.get_record_bytes()])?,
             }
         }
-        self.sparse_file.0.truncate_records(sparse_count)?;
+        self.sparse_file.0.change_records(|records| records.truncate_records(sparse_count))?;
         self.sparse_file.0.sync_data()?;
         *self.writer.lock() = Some(Writer {
             last_sparse_head: head.cloned(),
@@ -356,14 +357,14 @@ impl Certificates {
         let (file, (_, max_offset)) = (&self.sparse_file.0, self.get_sparse_end());
         let previous = self.sparse_file.iter_valid(0..indexes.start).next_back().transpose()?;
         let mut previous = previous.map(|(index, stored)| (index, stored.end_offset));
-        let bytes = file.read_from_device(indexes.clone())?;
-        let mut records = bytes.chunks(file.get_record_bytes());
+        let bytes = file.records.read_from_device(indexes.clone())?;
+        let mut records = bytes.chunks(file.records.get_record_bytes());
         for index in indexes {
             let record = records.next().unwrap_or_default();
             let (previous_index, offset) = previous.unwrap_or((index, 0));
-            let stored = match ignore_damage(file.read_value::<StoredHead>(index))? {
+            let stored = match file.read_head(index)? {
                 None if record == self.build_erased_record(index) => continue,
-                Some(stored) if record == file.encode_values(index, &[&stored])? => Some(stored),
+                Some(stored) if file.is_head_on_device(index, record, &stored)? => Some(stored),
                 _ => None,
             };
             match stored.map(|stored| stored.end_offset).filter(|&end| end <= max_offset) {
@@ -409,7 +410,7 @@ impl Certificates {
     /// Removes what follows the last sparse record, and returns the file's path if anything did.
     pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
         let Some(writer) = &*self.writer.lock() else { return Ok(None) };
-        self.sparse_file.0.remove_excess(writer.sparse_count)
+        self.sparse_file.0.change_records(|records| records.remove_excess(writer.sparse_count))
     }
 
     /// Durably replaces the sparse certificates of the blocks at `offsets` with as many of `heads`
@@ -422,14 +423,15 @@ impl Certificates {
     ) -> io::Result<()> {
         let (sparse_file, file) = (&self.sparse_file, &self.sparse_file.0);
         // During an outage of the file, every record would count as missing and be erased.
-        check_file_readable(file.get_path())?;
+        check_file_readable(file.records.get_path())?;
         // Commits append later records meanwhile.
         let (count, last_offset) = self.get_sparse_end();
         suspect_indexes.try_for_each(|index| self.erase_record(index))?;
         let end_index = sparse_file.find_index(offsets.end + 1)?;
         let end_index =
-            if end_index < file.count_records()? { end_index.min(count) } else { count };
-        let mut earlier = sparse_file.iter_valid(0..end_index.min(file.count_records()?)).rev();
+            if end_index < file.records.count_records()? { end_index.min(count) } else { count };
+        let mut earlier =
+            sparse_file.iter_valid(0..end_index.min(file.records.count_records()?)).rev();
         let is_later = |result: &io::Result<(u64, StoredHead)>| {
             result.as_ref().is_ok_and(|(_, stored)| stored.end_offset > offsets.start)
         };
@@ -452,7 +454,7 @@ impl Certificates {
         let mut heads = (1..=kept_count).map(|rank| &heads[rank * heads.len() / kept_count - 1]);
         for index in indexes {
             match heads.next() {
-                Some(stored) => file.write_values(index, &[stored])?,
+                Some(stored) => file.write_head(index, stored)?,
                 None if end_index - index <= reserved_count
                     && !sparse_file.has_record(index)? => {}
                 None => self.erase_record(index)?,
@@ -472,7 +474,7 @@ impl Certificates {
     /// index then leaves a missing record for each interval, which the checks report and fetch.
     fn find_head_index(&self, end_offset: u64, synced_offset: u64) -> io::Result<u64> {
         let (file, index) = (&self.sparse_file, self.count_before(end_offset)?);
-        let record_count = file.0.count_records()?;
+        let record_count = file.0.records.count_records()?;
         if index < record_count {
             // Of several copies, the last is the head's own record.
             let mut last_index = index;
@@ -504,7 +506,7 @@ impl Certificates {
             let is_near = offset.saturating_sub(previous_offset) / MAX_ERASED_INTERVALS
                 <= self.interval_bytes;
             for index in next_index..valid_index {
-                let record = file.0.read_from_device(index..index + 1)?;
+                let record = file.0.records.read_from_device(index..index + 1)?;
                 let has_other_key = file.has_only_erased_records(index..index + 1)?;
                 if record != self.build_erased_record(index)
                     && (previous_offset >= synced_offset || has_other_key && is_near)
@@ -519,7 +521,7 @@ impl Certificates {
 
     /// Overwrites the sparse record at `index`, without fsync.
     pub fn write_record(&self, index: u64, head: &StoredHead) -> io::Result<()> {
-        self.sparse_file.0.write_values(index, &[head])
+        self.sparse_file.0.write_head(index, head)
     }
 
     pub fn erase_record(&self, index: u64) -> io::Result<()> {
@@ -535,7 +537,7 @@ impl Certificates {
     }
 
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {
-        self.sparse_file.0.write_values(writer.sparse_count, &[head])?;
+        self.sparse_file.0.write_head(writer.sparse_count, head)?;
         writer.sparse_count += 1;
         writer.sparse_end_offset = head.end_offset;
         (writer.last_sparse_head, writer.unpinned_head) = (Some(head.clone()), None);
@@ -546,7 +548,7 @@ impl Certificates {
 impl SparseFile {
     pub fn open_read_only(directory: &Path, committee: &Committee) -> io::Result<Self> {
         let path = directory.join(CERTIFICATE_FILE);
-        Ok(Self(RecordFile::open_read_only(&path, get_content_bytes(committee))?.into()))
+        Ok(Self(CertificateFile::open_read_only(&path, committee)?.into()))
     }
 
     /// Iterates over the certificates whose `end_offset` is at least `offset`, with their indexes.
@@ -554,24 +556,24 @@ impl SparseFile {
         &self,
         offset: u64,
     ) -> io::Result<impl Iterator<Item = io::Result<(u64, StoredHead)>> + use<>> {
-        Ok(self.iter_valid(self.find_index(offset)?..self.0.count_records()?))
+        Ok(self.iter_valid(self.find_index(offset)?..self.0.records.count_records()?))
     }
 
     pub fn count_records(&self) -> io::Result<u64> {
-        self.0.count_records()
+        self.0.records.count_records()
     }
 
     /// Returns the most records that overlap one sector.
     pub fn count_records_per_sector(&self) -> u64 {
-        BLOCK_BYTES.div_ceil(self.0.get_record_bytes()) as u64 + 1
+        BLOCK_BYTES.div_ceil(self.0.records.get_record_bytes()) as u64 + 1
     }
 
     /// Returns whether each of `indexes` has the form of an erased record, under any key.
     pub fn has_only_erased_records(&self, indexes: Range<u64>) -> io::Result<bool> {
         for index in indexes {
-            let record = self.0.read_from_device(index..index + 1)?;
+            let record = self.0.records.read_from_device(index..index + 1)?;
             let fill_bytes = record.iter().skip(MAC_BYTES).filter(|&&byte| byte == u8::MAX).count();
-            if MAC_BYTES + fill_bytes != self.0.get_record_bytes()
+            if MAC_BYTES + fill_bytes != self.0.records.get_record_bytes()
                 || record[..MAC_BYTES] == [u8::MAX; MAC_BYTES]
             {
                 return Ok(false);
@@ -611,7 +613,7 @@ impl SparseFile {
     /// Returns the index of the first valid record whose `end_offset` is at least `offset`, or the
     /// number of records.
     fn find_index(&self, offset: u64) -> io::Result<u64> {
-        let (mut low, mut high) = (0, self.0.count_records()?);
+        let (mut low, mut high) = (0, self.0.records.count_records()?);
         let mut found = high;
         while low < high {
             let middle = low.midpoint(high);
@@ -625,25 +627,13 @@ impl SparseFile {
     }
 
     fn has_record(&self, index: u64) -> io::Result<bool> {
-        Ok(ignore_damage(self.0.read_value::<StoredHead>(index))?.is_some())
+        Ok(self.0.read_head(index)?.is_some())
     }
 
     fn iter_valid(
         &self,
         indexes: Range<u64>,
     ) -> impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>> + use<> {
-        let file = self.0.clone();
-        self.0.skip_holes(indexes).filter_map(move |index| file.read_intact_value(index))
+        CertificateFile::iter_heads(self.0.clone(), indexes)
     }
-}
-
-/// Returns the size of a [`StoredHead`] with the votes of the largest set that the ledger can have.
-pub fn get_content_bytes(committee: &Committee) -> usize {
-    const VOTE_BYTES: usize = 49;
-    const SIGNER_BYTES: usize = 66;
-    size_of::<u64>()
-        + HEADER_BYTES
-        + VOTE_BYTES
-        + size_of::<u32>()
-        + SIGNER_BYTES * committee.get_genesis_registry().get_max_validator_count()
 }

@@ -222,7 +222,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     fn check_certificates(&mut self, start_offset: u64) -> Result<(), ScanError> {
         let shared = self.shared.clone();
         let Range { mut start, end } = shared.certificates.find_indexes(start_offset)?;
-        let record_bytes = shared.certificates.get_file().get_record_bytes() as u64;
+        let record_bytes = shared.certificates.get_file().records.get_record_bytes() as u64;
         while start < end {
             let indexes = start..end.min(start + CERTIFICATES_PER_READ);
             let Some(invalid) = shared.certificates.find_invalid_records(indexes.clone())? else {

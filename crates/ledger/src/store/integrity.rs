@@ -66,15 +66,16 @@ impl Shared {
         result
     }
 
-    /// Requests a full check if the metadata of a table or a run shows a change by another program.
+    /// Requests a full check if the metadata of a table, a run or the certificates shows a change by another program.
     pub fn watch_index_files(&self) -> io::Result<()> {
         let mut has_changed = self.tables.take_foreign_change()?;
+        has_changed |= self.certificates.get_file().take_foreign_change()?;
         let runs = self.state.read().runs.clone();
         for run in runs.iter() {
             has_changed |= run.take_change()? && self.is_run_current(run);
         }
         if has_changed {
-            tracing::warn!("another program changed an index file");
+            tracing::warn!("another program changed an index file or the certificates");
             self.integrity.request_full_check();
         }
         Ok(())
@@ -102,7 +103,7 @@ impl Shared {
         self.check_usable()?;
         self.options.disk.check_directories().inspect_err(|error| self.record_failure(error))?;
         self.retain_foreign_history()?;
-        for file in self.tables.iter_files().chain([self.certificates.get_file()]) {
+        for file in self.tables.iter_files().chain([&self.certificates.get_file().records]) {
             if file.reopen_if_replaced()? {
                 tracing::warn!(path = ?file.get_path(), "another program replaced an open file");
                 self.options.disk.sync_parent(file.get_path())?;

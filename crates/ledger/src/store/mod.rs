@@ -9,6 +9,7 @@ mod block_codec;
 mod cache;
 mod catch_up;
 mod certificate_edits;
+mod certificate_file;
 mod certificate_gaps;
 mod certificates;
 mod check;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 
 use super::fingerprints::Fingerprint;
-use super::layout::{ignore_damage, new_damage_error};
+use super::layout::new_damage_error;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
@@ -175,12 +175,11 @@ impl RecordFile {
         Ok(self.read_values(index..index + 1)?.remove(0))
     }
 
-    /// Iterates over the intact records at `indexes`, with their indexes.
-    pub fn iter_values<T: BorshDeserialize>(
-        &self,
-        indexes: Range<u64>,
-    ) -> impl DoubleEndedIterator<Item = io::Result<(u64, T)>> {
-        self.skip_holes(indexes).filter_map(|index| self.read_intact_value(index))
+    /// Returns the content of the record at `index`, if its checksum or MAC is valid.
+    pub fn read_content(&self, index: u64) -> io::Result<Vec<u8>> {
+        let mut record = vec![0; self.get_record_bytes()];
+        self.file.read().read_at(&mut record, self.get_offset(index))?;
+        self.verify_record(index, &record).map(<[u8]>::to_vec)
     }
 
     /// Iterates over `indexes`, without the records that lie wholly in a hole.
@@ -198,14 +197,6 @@ impl RecordFile {
     pub fn find_long_hole(&self, first_index: u64) -> io::Result<Option<u64>> {
         let offset = self.file.read().find_long_hole(self.get_offset(first_index))?;
         Ok(offset.map(|offset| offset / self.get_record_bytes() as u64))
-    }
-
-    /// Returns `index` with its record, or `None` if that is damaged.
-    pub fn read_intact_value<T: BorshDeserialize>(
-        &self,
-        index: u64,
-    ) -> Option<io::Result<(u64, T)>> {
-        ignore_damage(self.read_value(index).map(|value| (index, value))).transpose()
     }
 
     pub fn write_values<T: BorshSerialize>(

@@ -13,12 +13,12 @@ use kiravale_types::merkle::Frontier;
 use kiravale_types::{Committee, Height};
 
 use super::block_codec::count_block_bytes;
-use super::certificates::{StoredHead, get_content_bytes};
+use super::certificate_file::CertificateFile;
+use super::certificates::StoredHead;
 use super::failure::PlannedReopening;
 use super::fingerprints::Fingerprint;
 use super::layout::{CERTIFICATE_FILE, RETAINED_CERTIFICATE_FILE, ignore_damage};
 use super::manifest::Manifest;
-use super::record_file::RecordFile;
 use super::scan::{BlockScan, HeadCursor, ScanStart};
 use super::shared::Shared;
 use super::workers::Workers;
@@ -32,17 +32,17 @@ pub fn remove_trailing_hole(
     committee: &Committee,
     options: &LedgerOptions,
 ) -> io::Result<()> {
-    let (path, content_bytes) = (directory.join(CERTIFICATE_FILE), get_content_bytes(committee));
-    let Some(file) = ignore_damage(RecordFile::open_read_only(&path, content_bytes))? else {
+    let path = directory.join(CERTIFICATE_FILE);
+    let Some(file) = ignore_damage(CertificateFile::open_read_only(&path, committee))? else {
         return Ok(());
     };
-    if file.find_long_hole(0)?.is_none() {
+    if file.records.find_long_hole(0)?.is_none() {
         return Ok(());
     }
     let last = find_last_record(&file, Height(u64::MAX), committee)?;
-    if let Some(index) = file.find_long_hole(last.map_or(0, |(index, _)| index + 1))? {
+    if let Some(index) = file.records.find_long_hole(last.map_or(0, |(index, _)| index + 1))? {
         options.damage_log.record_file(&path);
-        RecordFile::open(&options.disk, &path, content_bytes)?.truncate_records(index)?;
+        CertificateFile::open(&options.disk, &path, committee)?.records.truncate_records(index)?;
     }
     Ok(())
 }
@@ -54,15 +54,15 @@ pub fn restore_certificates(
     disk: &Disk,
 ) -> io::Result<()> {
     let Some(retained) = open_retained_file(directory, committee)? else { return Ok(()) };
-    check_file_readable(retained.get_path())?;
+    check_file_readable(retained.records.get_path())?;
     let path = directory.join(CERTIFICATE_FILE);
-    let file = RecordFile::open(disk, &path, get_content_bytes(committee))?;
+    let file = CertificateFile::open(disk, &path, committee)?;
     let height = find_last_height(&file, committee)?;
     let records = iter_records_above(&retained, height, committee)?;
-    let first_index = file.count_records()?;
+    let first_index = file.records.count_records()?;
     for record in records {
         let (index, stored) = record?;
-        file.write_values(first_index + index, &[stored])?;
+        file.write_head(first_index + index, &stored)?;
     }
     file.sync_data()?;
     disk.sync_directory(directory)
@@ -82,18 +82,13 @@ impl Shared {
             return Ok(());
         }
         let path = self.directory.join(RETAINED_CERTIFICATE_FILE);
-        self.options.disk.replace_file_with(&path, |file| {
-            let write_record = |index, stored: StoredHead| {
-                let record = sparse_file.encode_values(index, &[stored])?;
-                file.write_at(&record, sparse_file.get_offset(index)).map(|()| index + 1)
-            };
-            let mut record_count = 0;
-            for record in records {
-                let (index, stored) = record?;
-                record_count = write_record(index, stored)?;
-            }
-            head.map_or(Ok(()), |head| write_record(record_count, head).map(drop))
-        })
+        let next_index = std::cell::Cell::new(0);
+        let records = records.map_ok(|record| {
+            next_index.set(record.0 + 1);
+            record
+        });
+        let head = head.into_iter().map(|head| Ok((next_index.get(), head)));
+        sparse_file.write_other_file(&path, records.chain(head))
     }
 
     /// Returns the number of retained bytes after the head.
@@ -186,7 +181,7 @@ impl Shared {
             return Ok(());
         }
         self.sync_head()?;
-        self.options.disk.remove_file(file.get_path())
+        file.remove_files(&self.options.disk)
     }
 
     pub(super) fn load_scan_start(&self, head: Option<&StoredHead>) -> io::Result<ScanStart> {
@@ -215,23 +210,26 @@ impl Shared {
     }
 }
 
-fn open_retained_file(directory: &Path, committee: &Committee) -> io::Result<Option<RecordFile>> {
+fn open_retained_file(
+    directory: &Path,
+    committee: &Committee,
+) -> io::Result<Option<CertificateFile>> {
     let path = directory.join(RETAINED_CERTIFICATE_FILE);
-    ignore_damage(RecordFile::open_read_only(&path, get_content_bytes(committee)))
+    ignore_damage(CertificateFile::open_read_only(&path, committee))
 }
 
 /// Iterates over the well-formed records from `first_index`, with their indexes.
 fn iter_records(
-    file: &RecordFile,
+    file: &CertificateFile,
     first_index: u64,
 ) -> io::Result<impl DoubleEndedIterator<Item = io::Result<(u64, StoredHead)>>> {
-    Ok(file.iter_values(first_index..file.count_records()?))
+    Ok(CertificateFile::iter_heads(file, first_index..file.records.count_records()?))
 }
 
 /// Iterates over the well-formed records after the last certificate up to `height`. Their indexes
 /// count from there, so a damaged record leaves a gap for the checks to fill.
 fn iter_records_above<'a>(
-    file: &'a RecordFile,
+    file: &'a CertificateFile,
     height: Height,
     committee: &Committee,
 ) -> io::Result<impl Iterator<Item = io::Result<(u64, StoredHead)>> + use<'a>> {
@@ -241,14 +239,14 @@ fn iter_records_above<'a>(
     Ok(records.map_ok(move |(index, stored)| (index - first_index, stored)))
 }
 
-fn find_last_height(file: &RecordFile, committee: &Committee) -> io::Result<Height> {
+fn find_last_height(file: &CertificateFile, committee: &Committee) -> io::Result<Height> {
     let last = find_last_record(file, Height(u64::MAX), committee)?;
     Ok(last.map_or(Height(0), |(_, stored)| stored.head.header.height))
 }
 
 /// Returns the last certificate that verifies and is not above `max_height`, with its index.
 fn find_last_record(
-    file: &RecordFile,
+    file: &CertificateFile,
     max_height: Height,
     committee: &Committee,
 ) -> io::Result<Option<(u64, StoredHead)>> {

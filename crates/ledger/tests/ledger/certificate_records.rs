@@ -5,7 +5,7 @@ use std::fs;
 use kiravale_ledger::LedgerOptions;
 
 use crate::file_editor::{find_record_bytes, overwrite_bytes};
-use crate::repair::{repair_ledger, scan_directory};
+use crate::repair::{Peer, repair_ledger, scan_directory};
 use crate::support::*;
 
 #[test]
@@ -29,4 +29,23 @@ fn recovery_passes_a_certificate_that_is_out_of_order() {
         ledger.get_reader().check_ledger().unwrap();
         scan_directory(directory.path()).unwrap();
     }
+}
+
+#[test]
+fn older_certificates_that_are_copied_into_an_open_ledger_start_a_check() {
+    let (source, mut test) = (TestLedger::new(64), TestLedger::new(30));
+    let path = test.directory.path().join("certificates");
+    let older_content = fs::read(&path).unwrap();
+    test.commit_blocks(30);
+    let reader = test.ledger.get_reader();
+    let mut checker = reader.create_checker(Peer::new(&source));
+    checker.check_changes().unwrap();
+    assert!(!reader.is_full_check_due());
+    fs::write(path, older_content).unwrap();
+    // The ledger's own next write must not hide the change.
+    test.commit_blocks(4);
+    test.ledger.get_syncer().sync().unwrap();
+    checker.check_changes().unwrap();
+    assert!(reader.is_full_check_due());
+    assert!(repair_ledger(&test.ledger, &source) > 0);
 }

@@ -10,6 +10,7 @@ mod file_editor;
 mod file_faults;
 mod file_types;
 mod links;
+mod long_certificates;
 mod manifest;
 mod member_ids;
 mod recovery;

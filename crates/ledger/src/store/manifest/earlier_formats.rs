@@ -11,7 +11,8 @@ use super::tails::Tail;
 use super::{Manifest, SLOT_COUNT, Statement};
 use crate::checksum::{CHECKSUM_BYTES, verify_checksum};
 use crate::file_system::read_from_device;
-use crate::store::certificates::{SparseFile, StoredHead, get_content_bytes};
+use crate::store::certificate_file::get_content_bytes;
+use crate::store::certificates::{SparseFile, StoredHead};
 use crate::store::layout::{self, CERTIFICATE_FILE, MANIFEST_FILE, ignore_damage};
 use crate::{LedgerOptions, StorageKey};
 

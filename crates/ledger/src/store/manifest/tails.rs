@@ -117,7 +117,8 @@ impl Shared {
     /// `certificates` hold its whole last record.
     pub(super) fn read_tails(&self, synced: &SyncState) -> io::Result<Vec<Tail>> {
         let table_header = *self.state.read().get_table_header();
-        let (certificates, count) = (self.certificates.get_file(), synced.certificate_count);
+        let (certificates, count) =
+            (&self.certificates.get_file().records, synced.certificate_count);
         let records = (self.tables.iter_counts(&table_header))
             .map(|(file, count)| (file, count..count))
             .chain([(certificates, count.saturating_sub(1)..count)]);
