@@ -67,6 +67,11 @@ converted again, so an earlier release can still run. No segment is written. A c
 
 **File identities and verification times** change one segment at a time, long after the sync that closed it. They belong in a table with one MAC-authenticated
 record per closed segment, overwritten in place with no fsync. A lost or older record makes that segment count as changed or as least recently verified, so it only causes a read.
+This table is not built yet: only a short integrity check would read it.
 
-**Closed segments** keep their fixed length, because peers address the stream by offset. A segment verifies from the block boundary before it to the first certificate after it.
-Its table record also holds a hash of its bytes, with which later checks need no neighbor, however far that certificate is.
+**Closed segments** keep their fixed length, because peers address the stream by offset. A segment verifies from the block boundary before it to the first certificate after it,
+at most about 1 MiB further. Where all peers have lost the certificates, that made a check quadratic in the gap (K247). The first read of a gap now proves one header
+after each of its segments, and later checks end there. Those anchors stay in memory: storing them would save one read of the gap per start, for one more authenticated file.
+
+**Incremental backups** verified the whole backup, so one new record took half as long as a full run. A run now verifies only its own blocks if the length and change time
+of every file are those after the last complete run. That takes one `stat` per segment. It misses only damage that changes no metadata, which `audit verify` finds.

@@ -1,6 +1,6 @@
 //! The validator runtime: consensus driver, catch-up and client API.
 //!
-//! [`KeyPlacement, init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
+//! [`init_data_directory`] creates a validator's files, and [`run_node`] runs it as a process.
 
 mod api;
 mod common;
@@ -22,7 +22,7 @@ pub use common::faults::FaultSettings;
 pub use common::process_limits::raise_open_file_limit;
 pub use monitoring::serve_plain_http;
 pub use operator::backup::{
-    BackupReport, ConfigSource, RestoreReport, create_backup, restore_backup,
+    BackupOptions, BackupReport, ConfigSource, RestoreReport, create_backup, restore_backup,
 };
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
 pub use operator::reconstruction::reconstruct_vote_log;

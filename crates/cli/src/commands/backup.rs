@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kiravale_node::{
-    BackupReport, ConfigSource, DataDirectory, RestoreReport, create_backup, restore_backup,
+    BackupOptions, BackupReport, ConfigSource, DataDirectory, RestoreReport, create_backup,
+    restore_backup,
 };
 use kiravale_types::key_file::read_key_file;
 
@@ -26,6 +27,9 @@ pub struct BackupArguments {
     /// The most to read per second, so that the validator's disk stays responsive
     #[arg(long, value_name = "MB", default_value = "200")]
     max_mb_s: NonZeroU32,
+    /// Also verify the blocks of earlier runs, and refill their lost certificates
+    #[arg(long)]
+    verify_all: bool,
     #[command(flatten)]
     prefix: PrefixArgument,
 }
@@ -55,7 +59,10 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
     let BackupReport { header, warnings } = create_backup(
         &arguments.data_directory,
         &arguments.output,
-        arguments.prefix.accept_prefix,
+        BackupOptions {
+            accepts_prefix: arguments.prefix.accept_prefix,
+            verifies_all: arguments.verify_all,
+        },
         create_handler,
     )?;
     print_warnings(&warnings);

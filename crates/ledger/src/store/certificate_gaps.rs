@@ -12,6 +12,7 @@ use kiravale_types::Position;
 use super::block_codec::count_block_bytes;
 use super::certificates::{SparseFile, StoredHead};
 use super::layout::{has_first_format, ignore_damage};
+use super::scan::ScanStart;
 use crate::{Ledger, LedgerBlock, LedgerOptions, LedgerSource};
 
 /// No commit spans this many of the points at which a certificate is due, so some are lost.
@@ -34,7 +35,7 @@ pub struct DueCounter {
     due_count: u64,
 }
 
-/// Finds the gaps among the blocks of a scan from height 1.
+/// Finds the gaps among the blocks of a scan.
 pub struct GapFinder {
     file: Option<SparseFile>,
     /// The index and `end_offset` of each certificate that the scan has verified, or `None` for one
@@ -70,15 +71,23 @@ impl GapFinder {
         source: &LedgerSource,
         file: Option<SparseFile>,
         records: Receiver<Option<(u64, u64)>>,
-        durable_length: u64,
+        start: &ScanStart,
     ) -> io::Result<Self> {
+        let previous =
+            file.as_ref().filter(|_| start.offset > 0).map(|file| file.iter_from(start.offset));
+        let previous = previous.transpose()?.and_then(|mut records| records.next()).transpose()?;
+        let first_index = previous.map_or(0, |(index, _)| index + 1);
         Ok(Self {
             file,
             records,
-            durable_length,
+            durable_length: source.get_durable_bytes().unwrap_or(0),
             has_erasure_marks: !has_first_format(&source.directory)?,
             accepts_torn_writes: source.accepts_torn_writes,
-            current: CertificateGap::new_empty(Position(0), 0, 0),
+            current: CertificateGap::new_empty(
+                Position(start.parent.entry_count),
+                start.offset,
+                first_index,
+            ),
             counter: DueCounter::default(),
             gaps: Vec::new(),
         })

@@ -28,6 +28,20 @@ impl Ledger {
         Ok(scanner.get_torn_writes().clone())
     }
 
+    /// Returns a scanner that reads this ledger's files as a restore does, from the block at `offset` of
+    /// the stream.
+    pub fn scan_stored_blocks(&self, offset: u64) -> std::io::Result<LedgerScanner> {
+        let head = self.shared.state.read().head.clone();
+        let start = match &head {
+            _ if offset == 0 => self.shared.load_scan_start(None)?,
+            Some(head) if offset < head.end_offset => self.shared.locate_block(offset, head)?,
+            head => self.shared.load_scan_start(head.as_ref())?,
+        };
+        let source =
+            LedgerSource::read_end(&self.shared.directory, self.get_committee().clone(), &mut 0)?;
+        LedgerScanner::open_at(source, start)
+    }
+
     fn copy_commits(
         &mut self,
         scanner: &mut LedgerScanner,

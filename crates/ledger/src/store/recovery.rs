@@ -268,6 +268,7 @@ impl Recovery<'_> {
             state: RwLock::new(state),
             catalog: Mutex::new(Catalog::new(checkpoint)),
             integrity: Default::default(),
+            anchors: Mutex::default(),
             manifest: ManifestWriter::new(directory),
             staged_end: Mutex::default(),
             sync_lock: Mutex::default(),

@@ -90,8 +90,7 @@ impl LedgerScanner {
             send_record(Some((index, stored.end_offset)));
             Some(stored)
         });
-        let checked_length = durable_bytes.filter(|_| start.offset == 0).unwrap_or(0);
-        let gap_finder = GapFinder::new(&source, file, records, checked_length)?;
+        let gap_finder = GapFinder::new(&source, file, records, &start)?;
         let heads = heads.take_while(move |stored| stored.end_offset < end_offset);
         let heads: Box<dyn Iterator<Item = _> + Send> = Box::new(
             heads.chain(last.head.clone().filter(|it| it.head.header.height > start.parent.height)),

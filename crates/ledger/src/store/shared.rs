@@ -1,7 +1,7 @@
 //! What the writer, the readers and the background threads share, and look-ups that span memory
 //! and disk. No I/O happens under the lock on [`State`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -43,6 +43,8 @@ pub struct Shared {
     pub state: RwLock<State>,
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
+    /// Certified headers by the end offset of their blocks; see `unit.rs`.
+    pub anchors: Mutex<BTreeMap<u64, Header>>,
     pub manifest: ManifestWriter,
     /// See [`crate::LedgerReader::get_staged_end`].
     pub staged_end: Mutex<Option<(u64, Height)>>,

@@ -1,10 +1,13 @@
 //! The unit of a check: the blocks from one boundary to a stored certificate. Its blocks, its
 //! certificates and its records in the tables must all agree.
+//!
+//! Where certificates are lost, the first unit reads on to the next one, and thereby proves a header
+//! after each segment on its way. Later units end at those *anchors*, so each segment verifies alone.
 
 use std::io;
 use std::ops::Range;
 
-use kiravale_types::{Header, Height, Position};
+use kiravale_types::{CertifiedHead, Header, Height, Position};
 
 use super::certificates::StoredHead;
 use super::index::TableRecords;
@@ -18,7 +21,7 @@ const UNIT_BYTES: u64 = 4 << 20;
 
 /// The certificates of a unit.
 struct UnitHeads {
-    /// Each with its index in the sparse file, or with `None` the head. There is at least one.
+    /// Each with its index in the sparse file, or with `None` the head or an anchor. There is at least one.
     heads: Vec<(Option<u64>, StoredHead)>,
     /// All but the last are valid.
     is_last_valid: bool,
@@ -40,7 +43,7 @@ impl Shared {
         let table_height = self.state.read().get_table_header().height;
         let mut records = TableRecords::new(&start, 0);
         let mut cursor = HeadCursor::new(start.clone(), valid_heads.iter().map(|it| it.1.clone()));
-        let mut boundary = start.clone();
+        let (mut boundary, mut segment_ends) = (start.clone(), Vec::new());
         let segments = self.segments.without_cache();
         let mut scan =
             BlockScan::new(segments, &self.get_committee(), start, end_offset, Workers::default());
@@ -49,7 +52,16 @@ impl Shared {
             if block.get_header().height <= table_height {
                 records.append_block(&block);
             }
-            if cursor.check_block(&block)? {
+            let (first_index, _) = self.segments.split_offset(cursor.get_offset());
+            let is_certified = cursor.check_block(&block)?;
+            if self.segments.split_offset(cursor.get_offset()).0 > first_index {
+                segment_ends.push((cursor.get_offset(), *block.get_header()));
+            }
+            if is_certified {
+                let is_distant = |(offset, _): &(u64, _)| {
+                    cursor.get_offset() - offset > self.segments.get_segment_bytes()
+                };
+                self.anchors.lock().extend(segment_ends.drain(..).filter(is_distant));
                 let next_records = TableRecords::new(&cursor.certified, records.locations.len());
                 if !self.tables.contains_records(&std::mem::replace(&mut records, next_records))? {
                     let reason = "the tables do not match the blocks";
@@ -95,7 +107,19 @@ impl Shared {
     /// Returns the certificates after `offsets.start`, up to the first that reaches `offsets.end` or
     /// is invalid.
     fn list_heads(&self, offsets: Range<u64>, head: &StoredHead) -> io::Result<UnitHeads> {
-        let mut heads = Vec::new();
+        let anchor = self
+            .anchors
+            .lock()
+            .range(offsets.end..)
+            .next()
+            .map(|(&offset, &header)| (offset, header));
+        // A `HeadCursor` compares only the header and the offset, so an anchor needs no votes of its own.
+        let anchor =
+            anchor.filter(|it| it.0 < head.end_offset).map(|(end_offset, header)| StoredHead {
+                end_offset,
+                head: CertifiedHead { header, votes: head.head.votes.clone() }.into(),
+            });
+        let (head, mut heads) = (anchor.as_ref().unwrap_or(head), Vec::new());
         for stored in self.certificates.sparse_file.iter_from(offsets.start + 1)? {
             let (index, stored) = stored?;
             if stored.end_offset > head.end_offset {

@@ -241,6 +241,26 @@ fn a_source_with_more_certificates_fills_the_whole_gap() {
 }
 
 #[test]
+fn each_segment_of_a_gap_verifies_alone_and_its_edit_is_found() {
+    let [(test, _), (peer, _)] = [(); 2].map(|()| copy_long_gap());
+    repair_ledger(&test.ledger, &peer);
+    let test = test.reopen_ledger();
+    let (reader, stream) = (test.ledger.get_reader(), read_stream(test.directory.path()));
+    let mut checker = reader.create_checker(crate::repair::ProgressCounter(0));
+    checker.check_changes().unwrap();
+    let read_bytes = checker.get_handler().0;
+    assert!(
+        (stream.len()..3 * stream.len()).contains(&(read_bytes as usize)),
+        "{read_bytes} bytes"
+    );
+    for offset in (0..stream.len() as u64).step_by(9973) {
+        flip_stream_byte(test.directory.path(), offset);
+        assert!(repair_ledger(&test.ledger, &peer) > 0, "offset {offset}");
+        assert!(read_stream(test.directory.path()) == stream, "offset {offset}");
+    }
+}
+
+#[test]
 fn a_range_within_a_gap_has_about_the_requested_length() {
     let (range, _) = download_range(&copy_long_gap().0, 0, 2000).unwrap();
     assert!(range.byte_count < 10_000, "the range spans the whole gap");

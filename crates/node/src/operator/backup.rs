@@ -7,17 +7,18 @@
 use std::fs;
 use std::net::Ipv4Addr;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, LedgerScanner, SEGMENT_DIRECTORY,
-    StorageKey, TornWrites, load_committee,
+    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, SEGMENT_DIRECTORY, StorageKey,
+    TornWrites, load_committee, read_from_device,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Header, PublicKey, Role};
+use kiravale_types::{Committee, Digest, Genesis, Header, PublicKey, Role};
 
 use super::stored_ledger::{BACKUP_VERSION_FILE, FINISHED_FILE, INCOMPLETE_FILE, StoredLedger};
 use crate::storage::data_directory::{
@@ -31,9 +32,20 @@ use crate::storage::volumes::{
 };
 use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
+/// Holds [`hash_file_metadata`] as of the end of the last complete run.
+const VERIFIED_FILE: &str = "backup-verified";
 /// Holds the public key of the validator whose configuration the backup has.
 const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
+
+/// The options of a backup.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct BackupOptions {
+    /// See [`StoredLedger::open`].
+    pub accepts_prefix: bool,
+    /// Whether to verify the blocks of earlier runs too, although no file time shows a change.
+    pub verifies_all: bool,
+}
 
 /// The result of a backup.
 #[derive(Debug)]
@@ -72,14 +84,13 @@ pub enum ConfigSource {
     ReplicaDefaults,
 }
 
-/// Creates or extends the backup at `backup_path`, and verifies all of it.
+/// Creates or extends the backup at `backup_path`, and verifies what has changed.
 /// The validator of `data_path` may run. The copy and the verification each have a progress
-/// handler, which gets the offsets of the block stream that remain. See [`StoredLedger::open`] for
-/// `accepts_prefix`.
+/// handler, which gets the offsets of the block stream that remain.
 pub fn create_backup<Handler: FnMut(Range<u64>)>(
     data_path: &Path,
     backup_path: &Path,
-    accepts_prefix: bool,
+    BackupOptions { accepts_prefix, verifies_all }: BackupOptions,
     create_progress_handler: impl Fn() -> Handler,
 ) -> Result<BackupReport> {
     let genesis = read_genesis(data_path)?;
@@ -104,10 +115,15 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     parse_text_file(&version_path, check_layout_version)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
     let ledger_path = backup_path.join(DataDirectory::LEDGER_DIRECTORY);
+    let verified_path = backup_path.join(VERIFIED_FILE);
+    let is_unchanged =
+        read_from_device(&verified_path, 0..64)? == hash_file_metadata(&ledger_path)?.0[..];
     let is_usable = StoredLedger::open(&ledger_path, first_set, false)
         .is_ok_and(|backup| backup.check_end(&TornWrites::default()).is_ok());
     // Opening the ledger refuses the backup of another one, before any file is replaced.
     let mut ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
+    let verified_bytes =
+        if is_unchanged && !verifies_all { ledger.get_reader().get_byte_count() } else { 0 };
     // A failed extension leaves the backup usable, also if it has converted an earlier format.
     if is_usable {
         ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
@@ -138,7 +154,7 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     // A restore that began meanwhile may have moved the blocks before they were listed.
     check_restore_complete(data_path)?;
     let verify_backup = || {
-        verify_ledger(backup_path, &genesis, &header, create_progress_handler()).with_context(
+        verify_ledger(&ledger, verified_bytes, create_progress_handler()).with_context(
             || format!("{backup_path:?} does not verify; keep it, and make a new backup in an empty directory"),
         )
     };
@@ -164,27 +180,40 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         }
     }
     ledger.close().with_context(|| format!("cannot close {ledger_path:?}"))?;
+    (Disk::default().replace_file(&verified_path, &hash_file_metadata(&ledger_path)?.0))
+        .with_context(|| format!("cannot write {verified_path:?}"))?;
     Ok(report)
 }
 
-/// Reads the whole ledger in `parent` as a restore does, and checks that it ends at `header`.
-/// Returns where it has lost certificates.
+/// Hashes the name, the length and the change time of each file that a restore reads.
+fn hash_file_metadata(ledger_path: &Path) -> Result<Digest> {
+    let mut files = Vec::new();
+    for directory in [ledger_path, &ledger_path.join(SEGMENT_DIRECTORY)] {
+        let context = || format!("cannot list {directory:?}");
+        for name in Disk::default().list_files(directory).with_context(context)? {
+            let metadata = directory.join(&name).symlink_metadata().with_context(context)?;
+            if !metadata.is_dir() {
+                files.push((name, metadata.len(), metadata.ctime(), metadata.ctime_nsec()));
+            }
+        }
+    }
+    files.sort();
+    Ok(Digest::hash_value("kiravale/backup-metadata/v1", &files))
+}
+
+/// Reads `ledger` from `start_offset` to its head, and returns where it has lost certificates.
 fn verify_ledger(
-    parent: &Path,
-    genesis: &Genesis,
-    header: &Header,
+    ledger: &Ledger,
+    start_offset: u64,
     mut handle_progress: impl FnMut(Range<u64>),
 ) -> Result<Vec<CertificateGap>> {
-    let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
-    let mut scanner = LedgerScanner::open(&path, Arc::new(Committee::new(genesis)))?;
-    let mut entry_count = 0;
-    while let Some(block) = scanner.read_block(&mut handle_progress) {
-        entry_count = block?.get_header().entry_count;
-    }
-    let expected_count = header.entry_count;
+    let mut scanner = ledger.scan_stored_blocks(start_offset)?;
+    while scanner.read_block(&mut handle_progress).transpose()?.is_some() {}
+    let (byte_count, expected_count) =
+        (scanner.get_byte_count(), ledger.get_reader().get_byte_count());
     ensure!(
-        entry_count == expected_count,
-        "it has {entry_count} entries, expected {expected_count}"
+        byte_count == expected_count,
+        "it has {byte_count} certified bytes, expected {expected_count}"
     );
     Ok(scanner.get_certificate_gaps().to_vec())
 }

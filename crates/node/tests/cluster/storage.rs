@@ -4,7 +4,8 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use kiravale_node::{
-    DataDirectory, Node, NodeConfig, create_backup, init_data_directory, restore_backup,
+    BackupOptions, DataDirectory, Node, NodeConfig, create_backup, init_data_directory,
+    restore_backup,
 };
 use kiravale_types::SecretKey;
 
@@ -51,7 +52,7 @@ fn start_completes_an_interrupted_restore() {
     for (index, name) in ["vote-log", "ledger/format"].into_iter().enumerate() {
         cluster.stop_node(index);
         let (path, backup) = (cluster.get_path(index), tempfile::tempdir().unwrap());
-        create_backup(&path, backup.path(), false, || |_| {}).unwrap();
+        create_backup(&path, backup.path(), Default::default(), || |_| {}).unwrap();
         let (blocked_path, moved_path) = (path.join(name), path.join("moved"));
         fs::rename(&blocked_path, &moved_path).unwrap();
         match name {
@@ -61,7 +62,8 @@ fn start_completes_an_interrupted_restore() {
         let error = restore_backup(backup.path(), &path, None, None, false, |_| {}).unwrap_err();
         assert!(error.to_string().contains("the restore is incomplete"), "{error:#}");
         fs::rename(&blocked_path, path.join("unused")).unwrap();
-        let error = create_backup(&path, &backup.path().join("new"), false, || |_| {}).unwrap_err();
+        let error = create_backup(&path, &backup.path().join("new"), Default::default(), || |_| {})
+            .unwrap_err();
         assert!(error.to_string().contains("is incomplete"), "{error:#}");
 
         cluster.start_node(index);
@@ -71,11 +73,36 @@ fn start_completes_an_interrupted_restore() {
 }
 
 #[test]
+fn extension_of_a_backup_verifies_only_the_new_blocks_unless_a_file_has_changed() {
+    let mut cluster = Cluster::start(NodeConfig::default());
+    let (path, backup) = (cluster.get_path(0), tempfile::tempdir().unwrap());
+    // Returns the height, and the number of blocks that the copy and the verification have read.
+    let run_backup = |verifies_all| {
+        let (options, block_count) =
+            (BackupOptions { verifies_all, ..Default::default() }, std::cell::Cell::new(0));
+        let report =
+            create_backup(&path, backup.path(), options, || |_| block_count.update(|it| it + 1));
+        (report.unwrap().header.height.0, block_count.get())
+    };
+    cluster.submit_records(4, 512);
+    let (first_height, _) = run_backup(false);
+    cluster.submit_records(4, 512);
+    cluster.stop_node(0);
+    let (height, block_count) = run_backup(false);
+    assert!(0 < first_height && first_height < height);
+    assert_eq!(block_count, 2 * (height - first_height));
+    assert_eq!([false, true].map(run_backup), [(height, 0), (height, height)]);
+    let segment_path = backup.path().join("ledger/segments/00000000.segment");
+    fs::write(&segment_path, fs::read(&segment_path).unwrap()).unwrap();
+    assert_eq!([false, false].map(run_backup), [(height, height), (height, 0)]);
+}
+
+#[test]
 fn backup_fails_if_a_restore_begins_during_its_copy() {
     let mut cluster = Cluster::start(NodeConfig::default());
     cluster.submit_records(4, 512);
     let (path, backup) = (cluster.get_path(0), tempfile::tempdir().unwrap());
-    let result = create_backup(&path, backup.path(), false, || {
+    let result = create_backup(&path, backup.path(), Default::default(), || {
         fs::write(path.join("restore-moving"), "replaced-1").unwrap();
         |_| {}
     });
