@@ -61,6 +61,8 @@ pub struct Workload {
     pub payload: Vec<PayloadSize>,
     /// The sites and their links.
     pub topology: Topology,
+    /// The share of `topology.validator_mbit_s` that the validators' links really carry.
+    pub link_capacity_percent: Option<Percent>,
     /// The member systems.
     pub clients: Clients,
     /// The readers.
@@ -205,6 +207,12 @@ impl Workload {
         Ok(())
     }
 
+    /// Returns the real bandwidth of each validator, each way, or `None` if it is unlimited.
+    pub fn get_link_mbit_s(&self) -> Option<f64> {
+        let percent = self.link_capacity_percent.map_or(100.0, |percent| percent.0);
+        self.topology.validator_mbit_s.map(|rate| rate.0 * percent / 100.0)
+    }
+
     /// Returns the random stream that the seed determines for `purpose` and `index`.
     pub fn derive_rng(&self, purpose: &str, index: usize) -> ChaCha8Rng {
         ChaCha8Rng::from_seed(Digest::hash_value(purpose, &(self.seed, index as u64)).0)
@@ -212,6 +220,13 @@ impl Workload {
 
     fn validate(&self) -> Result<()> {
         self.topology.validate().context("topology")?;
+        if let Some(percent) = self.link_capacity_percent {
+            ensure!(percent.0 > 0.0, "link_capacity_percent must be above 0");
+            ensure!(
+                self.topology.validator_mbit_s.is_some(),
+                "link_capacity_percent needs topology.validator_mbit_s"
+            );
+        }
         let duration_s = self.duration_s.0.as_secs_f64();
         let load_s: f64 = self.load.iter().map(|phase| phase.duration_s.0.as_secs_f64()).sum();
         ensure!(

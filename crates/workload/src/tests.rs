@@ -48,6 +48,7 @@ fn parses_the_keys_of_the_schema_example() {
     assert_eq!(workload.topology.get_validator_count(), 31);
     assert_eq!(workload.topology.get_site(ValidatorIndex(15)), 0);
     assert_eq!(workload.topology.get_site(ValidatorIndex(16)), 1);
+    assert_eq!(workload.get_link_mbit_s(), Some(700.0));
     let restart_spread_s = Seconds(Duration::from_secs(3));
     assert_eq!(workload.faults[0].kind, FaultKind::PowerLoss { restart_spread_s });
     assert_eq!(workload.faults[0].target, [Selector::Leader, Selector::Random(2)]);
@@ -98,6 +99,9 @@ fn accepts_equivalent_spellings() {
 fn names_the_cause_of_each_error() {
     let cases = [
         ("seed = 7", "sead = 7", "unknown field `sead`"),
+        ("seed = 7", "link_capacity_percent = 70", "needs topology.validator_mbit_s"),
+        ("seed = 7", "link_capacity_percent = 0", "link_capacity_percent must be above 0"),
+        ("seed = 7", "link_capacity_percent = 101", "expected 0 to 100"),
         ("jitter_ms", "jiter_ms", "unknown field `jiter_ms`"),
         ("at_s = 8", "at_s = 8\none_way = true", "fault[0]: unknown field `one_way`"),
         ("\"crash\"", "\"replay_requests\"\nrte = 1", "unknown field `rte`"),

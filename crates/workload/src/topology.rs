@@ -31,7 +31,7 @@ pub struct Topology {
     /// Whether no datagram passes between validators.
     #[serde(default)]
     pub is_udp_blocked: bool,
-    /// The bandwidth of each validator, each way.
+    /// The nominal bandwidth of each validator, each way, which is also its `uplink_mbit_s`.
     pub validator_mbit_s: Option<NonNegative>,
 }
 

@@ -19,6 +19,7 @@ use crate::workload::{Topology, Workload};
 pub struct Environment<'a> {
     cluster: &'a LocalCluster,
     topology: &'a Topology,
+    link_mbit_s: Option<f64>,
     client_links: ClientLinks,
     state: Mutex<State>,
 }
@@ -57,8 +58,8 @@ impl<'a> Environment<'a> {
         let topology = &workload.topology;
         let validators = vec![ValidatorState::default(); topology.get_validator_count()];
         let state = Mutex::new(State { effects: BTreeMap::new(), next_effect_id: 0, validators });
-        let environment =
-            Self { cluster, topology, client_links: ClientLinks::new(workload), state };
+        let (link_mbit_s, client_links) = (workload.get_link_mbit_s(), ClientLinks::new(workload));
+        let environment = Self { cluster, topology, link_mbit_s, client_links, state };
         environment.apply_effects(&mut environment.state.lock())?;
         Ok(environment)
     }
@@ -177,8 +178,7 @@ impl<'a> Environment<'a> {
             let (sender, receiver) = (Endpoint::Validator(sender), Endpoint::Validator(peer));
             (MemberId(peer.0), compute_conditions(self.topology, faults, sender, receiver))
         });
-        let bandwidth_mbit_s = self.topology.validator_mbit_s.map(|rate| rate.0);
-        NetworkConditions { links: links.collect(), bandwidth_mbit_s }
+        NetworkConditions { links: links.collect(), bandwidth_mbit_s: self.link_mbit_s }
     }
 
     fn send_settings(&self, validator: ValidatorIndex, settings: &FaultSettings) -> Result<()> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{Message, Route};
 use kiravale_types::{Batch, ValidatorIndex};
-use kiravale_workload::Topology;
+use kiravale_workload::Workload;
 
 use super::api::{ServerMessage, Upload};
 use super::clients::Stream;
@@ -100,7 +100,8 @@ impl Frame {
 }
 
 impl Links {
-    pub(super) fn new(topology: &Topology) -> Self {
+    pub(super) fn new(workload: &Workload) -> Self {
+        let topology = &workload.topology;
         let validators = topology.iter_validators();
         let list_delays =
             |from| validators.clone().map(|to| topology.get_round_trip(from, to) / 2).collect();
@@ -117,7 +118,7 @@ impl Links {
                 })
                 .collect(),
             batch_backlogs: vec![Duration::ZERO; count],
-            byte_time_ns: topology.validator_mbit_s.map_or(0.0, |rate| 8e3 / rate.0),
+            byte_time_ns: workload.get_link_mbit_s().map_or(0.0, |mbit_s| 8e3 / mbit_s),
             delays: validators.clone().map(list_delays).collect(),
             added_delays: vec![Duration::ZERO; count],
             max_jitter: topology.jitter_ms.as_milliseconds() / 2,

@@ -147,7 +147,7 @@ impl Simulation {
         let mut env = Environment {
             scheduler: Scheduler::new(workload.seed),
             processors: Processors::new(settings, validator_count),
-            links: Links::new(&workload.topology),
+            links: Links::new(&workload),
             disk_idle_times: vec![Duration::ZERO; validator_count],
             ledger: SharedLedger::new(consortium.committee.clone(), arrivals.len()),
             requests: RequestFactory::new(consortium.clone()),
