@@ -201,3 +201,36 @@ fn refuses_an_unsupported_fault_before_it_starts() {
     assert!(message.contains("affected_auditor_count is 3, but auditors.count is"), "{message}");
     assert!(!directory.path().join("logs").exists());
 }
+
+#[test]
+fn link_capacity_percent_slows_the_links() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = WORKLOAD
+        .replace("jitter_ms = 1", "validator_mbit_s = 1000")
+        .replace("{ bytes = 300, weight = 50 }, { bytes = 100_000,", "{ bytes = 250_000,");
+    let workload = format!("link_capacity_percent = 1\n{workload}");
+    let output = run_workload(directory.path(), &workload, &["--load-scale", "0.005"]);
+    let report = read_correct_report(directory.path(), &output);
+    // A record takes 200 ms at 10 Mbit/s: to its validator, and from there to a peer.
+    let latency_ms = report["phases"][1]["p50_ms"].as_f64().unwrap();
+    assert!(latency_ms > 400.0, "p50_ms is {latency_ms}");
+}
+
+#[test]
+fn a_stall_logs_one_line_that_names_the_silent_validators() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"
+        [[fault]]
+        at_s = 1
+        kind = "pause"
+        target = ["validator:2", "validator:3"]
+        duration_s = 6
+    "#;
+    let output = run_bench(directory.path(), faults, &[]);
+    read_correct_report(directory.path(), &output);
+    let log = fs::read_to_string(directory.path().join("logs/validator-0.log")).unwrap();
+    let lines: Vec<_> = log.lines().filter(|line| line.contains(" stall")).collect();
+    let cause = r#"waiting_for="a quorum: validators [2, 3] are silent""#;
+    let index = lines.iter().position(|line| line.contains(cause)).expect(&log);
+    assert!(lines[index + 1].contains("the stall has ended"), "{log}");
+}

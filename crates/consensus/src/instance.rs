@@ -44,6 +44,9 @@ pub(crate) trait Instance: Send {
     /// Returns whether the epoch should be committing, so that a lack of commits calls for a resend.
     fn is_work_pending(&self) -> bool;
 
+    /// Returns the name of the votes that the next step needs, and who has cast one.
+    fn get_next_voters(&self, context: &Context) -> (&'static str, ValidatorSet);
+
     /// Returns the certificates and proposals that justify this validator's votes. They are resent
     /// to peers that may lack them (D1), and copied to each new vote log file.
     fn get_retained_messages(&self, context: &Context) -> Vec<Message>;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use kiravale_kernel::{AbortedEpoch, Verified};
 use kiravale_types::{
     AbortCause, AbortCertificate, BatchId, ComplaintCause, Epoch, Height, Mode, Signed,
-    ValidatorIndex, View, Vote, VoteKind,
+    ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 use self::complaints::{Complaints, PendingWork};
@@ -281,6 +281,16 @@ impl Instance for Optimistic {
 
     fn is_work_pending(&self) -> bool {
         self.pending_work.get_oldest().is_some()
+    }
+
+    fn get_next_voters(&self, context: &Context) -> (&'static str, ValidatorSet) {
+        let height = context.chain.get_height().next();
+        let accept_voters = self.accept_votes.get_voters(height.0);
+        if accept_voters.len() < context.env.get_committee().get_quorum() {
+            ("accept", accept_voters)
+        } else {
+            ("commit", self.commit_votes.get_voters(height.0))
+        }
     }
 
     fn get_retained_messages(&self, context: &Context) -> Vec<Message> {

@@ -13,10 +13,11 @@ use kiravale_consensus::{
     Validator,
 };
 use kiravale_network::{Channel, Priority, Transport};
-use kiravale_types::{Committee, SecretKey, ValidatorIndex};
+use kiravale_types::{Committee, Height, SecretKey, ValidatorIndex};
 use tokio::sync::watch;
 
 use super::stage_trace::StageTrace;
+use super::stall_detector::{Sample, StallDetector, StallEvent};
 use crate::api::Api;
 use crate::common::clock::WallClock;
 use crate::common::core_handle::{CoreHandle, QueuedEvent};
@@ -41,6 +42,7 @@ pub struct CoreThread {
     validator: Validator,
     clock_origin: Instant,
     wall_clock: Arc<WallClock>,
+    stall_detector: StallDetector,
     #[cfg(feature = "fault-injection")]
     faults: CoreFaults,
 }
@@ -69,6 +71,7 @@ impl CoreThread {
             validator: Validator::new(config, recovered, now),
             clock_origin: Instant::now(),
             wall_clock,
+            stall_detector: StallDetector::default(),
             #[cfg(feature = "fault-injection")]
             faults,
         }
@@ -133,8 +136,7 @@ impl CoreThread {
             dispatcher.dispatch_actions(actions);
             // D3: reads use the stored ledger, whose appends follow the core's commits.
             if status.phase != Phase::Starting
-                && dispatcher.api.get_context().ledger.get_chain_state().header.height
-                    < *serving_height.get_or_insert(status.height)
+                && dispatcher.get_stored_height() < *serving_height.get_or_insert(status.height)
             {
                 status.phase = Phase::Starting;
             }
@@ -145,11 +147,13 @@ impl CoreThread {
                 handle.is_stopping() && self.validator.is_ready_to_stop(),
                 Ordering::Relaxed,
             );
+            self.log_stall(&dispatcher);
             handle.metrics.stages.record_stage(Stage::CoreRound, started_at.elapsed());
             let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
             handle.inbox.pause_until(started_at + ROUND_INTERVAL.max(paced_interval));
             while dispatcher.log_queue.is_full() && !handle.inbox.is_closed() {
                 thread::sleep(ROUND_INTERVAL);
+                self.log_stall(&dispatcher);
             }
             idle_since = Instant::now();
             deadline = self.clock_origin.checked_add(self.get_deadline());
@@ -181,6 +185,42 @@ impl CoreThread {
         (actions, status)
     }
 
+    fn log_stall(&mut self, dispatcher: &Dispatcher) {
+        let (validator, height) = (&self.validator, dispatcher.get_stored_height());
+        let is_appending = height < validator.get_height();
+        let is_commit_expected = is_appending || validator.is_commit_expected();
+        let sample =
+            Sample { height, is_commit_expected, is_downloading: validator.is_downloading() };
+        match self.stall_detector.handle_sample(sample, Instant::now()) {
+            Some(StallEvent::Detected(duration)) => {
+                let waiting_for = if dispatcher.log_queue.is_full() {
+                    "the writes of its vote log".to_owned()
+                } else if is_appending {
+                    "the append to its ledger".to_owned()
+                } else {
+                    validator.describe_wait()
+                };
+                let Status { epoch, view, peers, .. } = validator.get_status();
+                let silent: Vec<_> = (0..peers.len()).filter(|&it| !peers[it].is_alive).collect();
+                tracing::warn!(
+                    waiting_for,
+                    duration_ms = duration.as_millis() as u64,
+                    %height,
+                    %epoch,
+                    %view,
+                    ?silent,
+                    uplink_backlog_ms = dispatcher.transport.get_uplink_backlog().as_millis() as u64,
+                    "commits have stalled"
+                );
+            }
+            Some(StallEvent::Ended(duration)) => {
+                let duration_ms = duration.as_millis() as u64;
+                tracing::info!(duration_ms, %height, "the stall has ended");
+            }
+            None => {}
+        }
+    }
+
     fn get_deadline(&self) -> Duration {
         let deadline = self.validator.get_deadline();
         #[cfg(feature = "fault-injection")]
@@ -194,6 +234,10 @@ impl CoreThread {
 }
 
 impl Dispatcher {
+    fn get_stored_height(&self) -> Height {
+        self.api.get_context().ledger.get_chain_state().header.height
+    }
+
     /// The core itself times the verification of batches, builds and syncs.
     fn measure_backlog(&self, core: &CoreHandle) -> Backlogs {
         let processor = core.take_input_backlog().max(self.transport.get_thread_backlog());

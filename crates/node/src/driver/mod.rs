@@ -13,3 +13,4 @@
 
 pub mod core_thread;
 mod stage_trace;
+mod stall_detector;

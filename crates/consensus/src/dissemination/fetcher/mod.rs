@@ -168,6 +168,10 @@ impl Fetcher {
         self.fetches.retain(|item, _| is_needed(item));
     }
 
+    pub fn iter_items(&self) -> impl Iterator<Item = &FetchItem> {
+        self.fetches.keys()
+    }
+
     pub fn count_items(&self) -> usize {
         self.fetches.len()
     }
