@@ -23,13 +23,21 @@ fn assert_bad_signature<T>(outcome: Result<T, Error>) {
 async fn requests_wait_at_the_client_while_the_lane_is_full() {
     let cluster = Cluster::start().await;
     let (client, home) = (cluster.create_client_without_timeout(0), &cluster.validators[0]);
+    // A lane that is full for 100 ms counts as a pause of commits, during which 16 MiB may queue.
+    tokio::time::pause();
     home.update_status(|status| status.free_window_bytes = 0);
     let mut submissions = Vec::new();
     for _ in 0..20 {
         let record = Record::new(EntryKind::ShipmentHandoff, "BL-1", vec![1; MAX_PAYLOAD_BYTES]);
         submissions.push(client.start_submission(record).await.unwrap());
     }
-    wait_until(|| home.api.get_admission_statistics().waiting_stream_count == 1).await;
+    let started_at = std::time::Instant::now();
+    while home.api.get_admission_statistics().waiting_stream_count != 1 {
+        assert!(started_at.elapsed().as_secs() < 60, "the test timed out");
+        // Unlike a sleep, this does not advance the paused clock.
+        tokio::task::yield_now().await;
+    }
+    tokio::time::resume();
     let statistics = home.api.get_admission_statistics();
     assert!(statistics.queued_bytes < 1 << 20 && statistics.client_backlog_bytes > 4 << 20);
     assert_eq!(get_count(&cluster, AdmissionOutcome::Verified), 0);
