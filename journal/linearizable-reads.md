@@ -40,6 +40,15 @@ Calls that wait share one read, and one read runs at a time. Unknown keys start 
 
 ## Cost
 
+Medians of 15 calls, with four validators of a development build on one busy machine. Across continents the round trip to a quorum dominates.
+
+| Read | Default | With `allow_stale` |
+|---|---|---|
+| HTTP, an absent position | 8.9 ms | 4.0 ms |
+| HTTP, an empty timeline | 5.3 ms | 2.8 ms |
+| `get`, an absent position | 72 ms | 15 ms |
+| `timeline`, empty | 17 ms | 20 ms |
+
 - Without a quorum, reads stop after 50 to 60 s. `bug-k14` rejected a lease for that reason. `read_lease_s = 0` and `--from` remain.
 - A validator that cannot reach the API of a quorum stops serving reads, although it votes. Its challenges needed that access already.
 - Each server makes one linearizable read per 10 s, off the API thread, and keeps a connection to each validator's API.

@@ -17,3 +17,6 @@ because old SDKs retry every other code silently. A catch-up request gets `INVAL
 | Refuse only once the ledger holds a new kind of entry | The program would fail at an arbitrary later time, and not during the upgrade |
 
 **Limit.** A running replica of 0.2.0 or earlier ignores every refusal and stays ready, so its operator must stop it. After a restart it never becomes ready.
+
+**Check.** In a model-made test, four validators of 0.3.0 were upgraded while its replica ran. That replica stopped being ready and named the cause,
+also after a restart. Ten commands of 0.3.0, `submit` and `subscribe` among them, each failed within 3 s with the message.

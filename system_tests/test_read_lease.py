@@ -1,6 +1,7 @@
 """A server whose ledger no quorum has confirmed within `read_lease_s` serves no entry."""
 
 import base64
+import json
 import socket
 import struct
 import threading
@@ -62,6 +63,24 @@ def test_only_a_validator_that_opts_out_serves_through_an_outage(new_devnet: Dev
             assert read_status_code(devnet, 0) == "200"
             assert devnet.run_json_command("status", "--validator=1")[0]["status"]["entry_count"]
         wait_until(lambda: read_status_code(devnet, 1) == "200")
+
+
+def test_a_validator_that_cannot_reach_its_own_address_counts_itself(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    path = devnet.stop_devnet_validator(0)
+    text = (path / "genesis.json").read_text()
+    address = json.loads(text)["members"][0]["validator"]["api_address"]
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        public_address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        (path / "genesis.json").write_text(text.replace(address, public_address))
+        (path / "config.toml").write_text(f'api_listen_address = "{address}"\n')
+        configure_lease(path, LEASE_S)
+        with devnet.run_validator(0):
+            devnet.wait_until_voting(0)
+            devnet.stop_devnet_validator(3)
+            time.sleep(LEASE_S)
+            assert read_status_code(devnet, 0) == "200"
 
 
 def test_a_replica_that_is_cut_off_ends_its_streams_and_is_not_ready(new_devnet: Devnet) -> None:

@@ -17,12 +17,19 @@ def test_an_absence_and_a_timeline_need_a_quorum_or_allow_stale(new_devnet: Devn
     lookups = [["get", "--position=1000"], ["get", f"--request-id={REQUEST_ID}"]]
     for validator in [2, 3]:
         devnet.stop_devnet_validator(validator)
-    for command in [*lookups, ["timeline", "LC-1"]]:
+    for command in [*lookups, ["timeline", "LC-1"], ["audit", "damage"]]:
         assert "needs 3 validators" in devnet.run_failing_command(*command, "--timeout-s=9")
     for command in lookups:
         assert "found no" in devnet.run_failing_command(*command, "--allow-stale")
     assert "1 entries" in devnet.run_command("kiravale", "timeline", "LC-1", "--allow-stale")
     assert devnet.run_json_command("get", "--position=0", "--linearizable")["entry"]
+    devnet.run_command("kiravale", "audit", "damage", "--allow-stale")
+    for option, expected in [("--linearizable", "needs 3 validators"), ("--allow-stale", '"LC-1"')]:
+        with devnet.start_command(r"(http\S+)#(\w+)\s", "console", option) as match:
+            url = f"{match[1]}api/search/trade?text=LC-1"
+            assert expected in devnet.run_script(
+                f"curl -sS --noproxy '*' --oauth2-bearer {match[2]} '{url}'"
+            )
 
 
 def test_a_key_that_signs_no_records_finds_a_request_id(devnet: Devnet) -> None:

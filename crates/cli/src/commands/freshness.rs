@@ -12,9 +12,9 @@ use crate::output::escape_text;
 #[derive(clap::Args)]
 pub struct FreshnessArguments {
     /// Accept the answers of validators that may lag, and so omit a certified entry. It needs no quorum
-    #[arg(long, conflicts_with_all = ["linearizable", "from"])]
+    #[arg(long, conflicts_with = "linearizable")]
     pub allow_stale: bool,
-    /// Include everything that was certified before this command began. This is the default
+    /// Include everything that was certified before the read began. This is the default
     #[arg(long, hide_short_help = true)]
     linearizable: bool,
 }

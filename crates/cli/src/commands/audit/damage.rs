@@ -6,6 +6,7 @@ use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::{Entry, EntryKind, Position};
 
 use crate::commands::connection::ConnectionArguments;
+use crate::commands::freshness::FreshnessArguments;
 use crate::output::{escape_text, print_json_lines, print_line};
 use crate::record::format_timestamp;
 
@@ -16,10 +17,12 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
 }
 
 pub async fn print_damage_records(arguments: &Arguments) -> Result<()> {
-    let connection = arguments.connection.open_connection()?;
+    let connection = arguments.connection.open_read_connection(&arguments.freshness)?;
     let mut pages = connection.client.read_governance_entries(Position(0));
     let (mut record_count, mut end) = (0, Position(0));
     while let Some(page) = connection.limit_wait(pages.try_next()).await?? {

@@ -22,6 +22,7 @@ use tokio::net::TcpListener;
 
 use self::overview::StatusCache;
 use super::connection::{Connection, ConnectionArguments};
+use crate::commands::freshness::FreshnessArguments;
 use crate::output::print_line;
 use crate::signals::StopSignals;
 
@@ -48,6 +49,8 @@ const ASSETS: [(&str, &str, &str); 9] = [
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
+    #[command(flatten)]
+    freshness: FreshnessArguments,
     /// The loopback port to listen on [default: any free one]
     #[arg(long)]
     port: Option<u16>,
@@ -63,7 +66,7 @@ type ConsoleError = (StatusCode, String);
 
 pub async fn run_console(arguments: &Arguments) -> Result<()> {
     let mut signals = StopSignals::install()?;
-    let connection = arguments.connection.open_connection()?;
+    let connection = arguments.connection.open_read_connection(&arguments.freshness)?;
     let port = arguments.port.unwrap_or(0);
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listener.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
