@@ -77,6 +77,11 @@ struct SubmitStream {
     replies: BoxStream<'static, Result<SubmitReply, Error>>,
     /// Whether it replied while its index was current. Otherwise it may reach another validator.
     has_replied: bool,
+    /// Such a stream stays until `has_changed_set`, before which its server would not sign a handshake
+    /// with the new key.
+    is_key_retired: bool,
+    /// Whether its last reply has just announced a set change, or ended the stream.
+    has_changed_set: bool,
 }
 
 enum Event {
@@ -221,6 +226,7 @@ impl SubmissionTask {
             if let Poll::Ready(Some(reply)) = stream.replies.poll_next_unpin(context) {
                 let set_number = self.reader.pool.identity.consortium.get_set_number();
                 stream.has_replied |= set_number == self.committee.get_number();
+                stream.has_changed_set = reply.as_ref().map_or(true, |it| it.has_set_changes);
                 return Poll::Ready(Event::Reply(validator, reply));
             }
         }
@@ -328,8 +334,10 @@ impl SubmissionTask {
     /// Notes that `validator` calls `expires_at` past, and returns whether this machine's clock or
     /// f + 1 validators agree.
     fn record_expiry_claim(&mut self, validator: ValidatorIndex, expires_at: Timestamp) -> bool {
-        let claim = self.expiry_claims.entry(validator).or_default();
-        *claim = expires_at.max(*claim);
+        if !self.streams.get(&validator).is_some_and(|stream| stream.is_key_retired) {
+            let claim = self.expiry_claims.entry(validator).or_default();
+            *claim = expires_at.max(*claim);
+        }
         let claim_count = self.expiry_claims.values().filter(|&&it| it >= expires_at).count();
         let fault_limit = self.reader.pool.identity.consortium.get_committee().get_fault_limit();
         claim_count > fault_limit || expires_at < Timestamp::read_system_clock()
@@ -371,20 +379,25 @@ impl SubmissionTask {
 
     fn follow_set_change(&mut self) {
         let consortium = &self.reader.pool.identity.consortium;
-        if consortium.get_set_number() == self.committee.get_number() {
-            return;
+        let is_obsolete = |stream: &SubmitStream| stream.is_key_retired && stream.has_changed_set;
+        if consortium.get_set_number() == self.committee.get_number()
+            && !self.streams.values().any(is_obsolete)
+        {
+            return self.streams.values_mut().for_each(|stream| stream.has_changed_set = false);
         }
         let previous = std::mem::replace(&mut self.committee, consortium.get_committee());
         self.home = self.reader.pool.select_member(&self.home_member);
         let mut new_indexes = BTreeMap::new();
-        for (index, stream) in std::mem::take(&mut self.streams) {
-            let member =
-                previous.get_validators().get(index.as_usize()).filter(|_| stream.has_replied);
-            if let Some(new_index) =
-                member.and_then(|it| self.committee.find_validator(&it.validator.public_key))
+        for (index, mut stream) in std::mem::take(&mut self.streams) {
+            let Some(member) = previous.get_validators().get(index.as_usize()) else { continue };
+            stream.is_key_retired |=
+                self.committee.find_validator(&member.validator.public_key).is_none();
+            if let Some(new_index) = self.committee.find_member_index(member.id)
+                && stream.has_replied
+                && !is_obsolete(&stream)
             {
                 new_indexes.insert(index, new_index);
-                self.streams.insert(new_index, stream);
+                self.streams.insert(new_index, SubmitStream { has_changed_set: false, ..stream });
             }
         }
         self.submitter.handle_set_change(build_config(&self.home, &self.committee), &new_indexes);
@@ -431,8 +444,16 @@ impl SubmissionTask {
                     pool.forget_connection(validator);
                 }
                 let replies = pool.select_validator(validator).open_submit_stream(messages);
-                self.streams
-                    .insert(validator, SubmitStream { requests, replies, has_replied: false });
+                self.streams.insert(
+                    validator,
+                    SubmitStream {
+                        requests,
+                        replies,
+                        has_replied: false,
+                        is_key_retired: false,
+                        has_changed_set: false,
+                    },
+                );
             }
             Action::Send(validator, message) => {
                 // If the stream has failed, its replies report that.

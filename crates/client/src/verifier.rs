@@ -52,6 +52,7 @@ pub(crate) struct ResponseVerifier {
 pub(crate) struct SubmitReply {
     pub tag: u64,
     pub credit: Option<Credit>,
+    pub has_set_changes: bool,
     client: ValidatorClient,
     outcome: Option<Outcome>,
     head: Option<Arc<CertifiedHead>>,
@@ -100,6 +101,7 @@ impl ResponseVerifier {
             });
         Ok(SubmitReply {
             tag: response.tag,
+            has_set_changes: !response.set_changes.is_empty(),
             credit,
             client: self.client.clone(),
             outcome: response.outcome,
