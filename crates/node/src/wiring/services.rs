@@ -135,6 +135,7 @@ impl Services {
         catch_up_runtime.spawn(track_pending_validators(
             transport.clone(),
             reader,
+            membership.subscribe(),
             directory.path.clone(),
         ));
 
