@@ -42,7 +42,8 @@ impl Target for SessionTarget {
             }
         }
         let chunk = Record::Chunk { sequence: 2, bytes: "chunk".into() };
-        let records = [Record::Request { start: 0, end: 1 }, chunk];
+        let records =
+            [Record::Request { start: 0, end: 1 }, Record::Standby { is_standby: true }, chunk];
         steps.extend(records.map(|record| Step::Record(record.encode())));
         vec![encode(&steps)]
     }

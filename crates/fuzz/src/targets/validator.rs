@@ -75,7 +75,14 @@ impl Target for PeerStreamTarget {
         let frames = [keepalive, encode(&encode(&samples::build_messages(1)[0]))].concat();
         let build_seed =
             |channel| [encode_hello(channel), encode_stream(channel, &mut 0, &frames)].concat();
-        Channel::ALL.map(build_seed).into()
+        // The outgoing set has not signed this change, so the cluster stays in its set.
+        let (_, mut change) =
+            CONSORTIUM.change_validator_set(kiravale_types::Height(1), &[0, 1, 2, 3]);
+        change.entry.timestamp.0 += 1;
+        let mut later_hello = encode_hello(Channel::Bulk);
+        later_hello[HELLO_BYTES - size_of::<u64>()] = 1;
+        let change_seed = [later_hello, encode(&encode(&change))].concat();
+        Channel::ALL.map(build_seed).into_iter().chain([change_seed]).collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
@@ -345,6 +352,6 @@ fn encode_stream(channel: Channel, next_sequence: &mut u64, frames: &[u8]) -> Ve
 }
 
 fn encode_hello(channel: Channel) -> Vec<u8> {
-    let versions = [kiravale_network::PROTOCOL_VERSION; 2];
+    let versions = [kiravale_network::SYNC_PROTOCOL_VERSION, kiravale_network::PROTOCOL_VERSION];
     encode(&(versions, CONSORTIUM.committee.get_ledger_id(), channel as u8, 0u64))
 }
