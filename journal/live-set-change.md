@@ -15,7 +15,7 @@ start-up query. One key rotation at 40,000 tx/s gave a p99 of 5.6 s and a commit
 | | Its public key, with the set number in the frame | Chosen. It costs 4 bytes per control message and 8 per relayed batch |
 | Batch version 2 | Another digest for the same signature | Rejected: a relay could fork an honest lane by changing one byte |
 | | Another signature tag | Rejected: every verifier of evidence would need both tags |
-| | The same digest and signature | Chosen. A changed version gives the same batch, or a forgery on another lane. Conflicting batches of different versions are no evidence where index and id differ (K450) |
+| | The same digest and signature | Chosen. A changed version gives the same batch, or a forgery on another lane. An owner could then equivocate across versions (K450), so evidence no longer compares `owner`. Every release took a new incarnation in each set, so no honest batches conflict |
 | Vote log | A new file | Rejected: it rewrites every uncommitted batch before the first vote |
 | | A marker in the open file | Chosen. The replay carries batches and identities across it |
 | Log identity | A fresh log of a continuing member is a state loss | Rejected: eleven members that move to new machines would halt the ledger |
@@ -44,7 +44,7 @@ links for the next key, and a free ledger check. Without a fault its p99 is 378 
 - The rotated validator lost the batches that were on their way to its old key, and fetched them while its clients waited. Owners now resend one round trip of batches.
 - The seal's proposer did not lead first, because view 1 is in term 1, and the seal waited a pacing interval. With the first fix these took a script's rotation from 920 to 760 ms. We did not measure them apart.
 - Those scripts first measured while the pacing was still raised by their own added link delay. They now wait 15 s instead of 10.
-- 10 of 8,000 random runs panicked on a queued event with an index of the larger previous set. Such events now name a key.
+- 10 of 8,000 random runs panicked on a queued event with an index of the larger previous set. Such events now name a key. 45,000 runs then passed.
 
 ## Left
 

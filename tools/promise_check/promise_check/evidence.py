@@ -62,7 +62,7 @@ def _are_votes_conflicting(first: Json, second: Json) -> bool:
 
 
 def _are_batches_conflicting(first: Json, second: Json) -> bool:
-    names = ("owner", "incarnation", "sequence")
+    names = ("incarnation", "sequence")
     return first != second and all(first["header"][it] == second["header"][it] for it in names)
 
 

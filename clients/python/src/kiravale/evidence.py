@@ -88,7 +88,7 @@ class ConflictingBatches(NamedTuple):
     def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
         _verify_statements(BATCH_TAG, self, consortium, accused)
         headers = [batch.body.header for batch in self]
-        slots = {(header.owner, header.incarnation, header.sequence) for header in headers}
+        slots = {(header.incarnation, header.sequence) for header in headers}
         return len(slots) == 1 and self.first.body != self.second.body
 
 

@@ -1,7 +1,7 @@
 //! The choice of one block's evidence entries (R1, T2).
 
 use kiravale_types::encoding::decode;
-use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::evidence::{Evidence, Offense, Standing};
 use kiravale_types::governance::RuleVersion;
 use kiravale_types::{ChainState, Committee, Epoch, PublicKey, Request, ValidatorSet};
 
@@ -48,9 +48,12 @@ impl<'a> EvidenceFilter<'a> {
     fn decode_new_evidence(&self, entry: &Request) -> Option<Evidence> {
         let evidence: Evidence = decode(entry.get_payload()).ok()?;
         let is_new = evidence.find_standing(self.parent, self.epoch) == Some(Standing::New);
+        let has_two_owners = matches!(&evidence.offense, Offense::ConflictingBatches([first, second])
+            if first.body.header.owner != second.body.header.owner);
         let is_supported = self.rules > RuleVersion::Third
             || (self.committee.find_validator(&evidence.accused).is_some()
-                && !evidence.names_member());
+                && !evidence.names_member()
+                && !has_two_owners);
         (is_new && is_supported && !self.flagged.contains(&evidence.accused)).then_some(evidence)
     }
 }

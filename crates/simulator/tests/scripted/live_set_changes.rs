@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use kiravale_consensus::{Action, Event, Message, Phase, Record, StateRecord};
 use kiravale_simulator::{Disk, LinkFaults, NodeId, Payload, Violation};
+use kiravale_types::encoding::encode;
+use kiravale_types::evidence::{Evidence, Offense};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
 use kiravale_types::{
-    Batch, BatchHeader, Digest, Incarnation, MemberId, Request, ValidatorIndex, VoteKind,
+    Batch, BatchHeader, BlockDraft, BlockInputs, Digest, EntryKind, Header, Incarnation, MemberId,
+    Request, ValidatorIndex, VoteKind,
 };
 
 use crate::governance::{pass_action, wait_for_set};
@@ -315,9 +318,40 @@ fn changed_batch_version_neither_moves_nor_blocks_a_batch() {
     });
 }
 
-/// Open bug (K450): evidence needs two batches with one `owner`.
+/// R2: release 0.3.0 skipped such evidence, and a block that it voted for must still build.
 #[test]
-#[should_panic(expected = "timeout while waiting until the owner is flagged")]
+fn voted_block_may_skip_evidence_with_two_owners() {
+    run_bft(|script| {
+        let request = script.create_request();
+        let batches =
+            [2, 3].map(|owner| sign_first_batch(script, 3, (2, owner), &request).to_statement());
+        let evidence = Evidence::new(
+            &script.get_consortium().committee,
+            ValidatorIndex(3),
+            Offense::ConflictingBatches(batches),
+        );
+        let entry = script.sign_system_entry(0, EntryKind::Evidence, &encode(&evidence.unwrap()));
+        let (batch, parent) = (sign_first_batch(script, 0, (2, 0), &entry), script.read_state(0));
+        let inputs = BlockInputs { tips: vec![*batch.get_id()], ..BlockInputs::default() };
+        let draft = BlockDraft {
+            parent: parent.head,
+            epoch: parent.epoch,
+            timestamp: script.read_wall_clock(0),
+            inputs,
+            batches: vec![batch],
+            voted_hash: None,
+        };
+        let current = script.build_block(0, &draft).unwrap().header;
+        assert_eq!(current.entry_count, 1);
+        let voted = Header { entry_count: 0, tree_root: parent.header.tree_root, ..current };
+        let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
+        assert_eq!(script.build_block(0, &draft).unwrap().header, voted);
+        Ok(())
+    });
+}
+
+/// T2: the versions name the same lane by different numbers.
+#[test]
 fn conflicting_batches_of_two_versions_flag_their_owner() {
     run_shifted(|script| {
         for name in [(1, 2), (2, 3)] {

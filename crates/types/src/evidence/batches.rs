@@ -81,7 +81,8 @@ pub(super) fn verify_conflict(
 ) -> Result<(), EvidenceError> {
     let [first, second] = batches.each_ref().map(|batch| {
         let header = &batch.body.header;
-        (header.owner, header.incarnation, header.sequence)
+        // A key has one lane, which the two batch versions can name by different numbers.
+        (header.incarnation, header.sequence)
     });
     require_offense(first == second, "the batches have different sequence numbers")?;
     require_offense(batches[0].body != batches[1].body, "the batches are equal")?;
