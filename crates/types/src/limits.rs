@@ -4,8 +4,6 @@
 pub const MIN_VALIDATOR_COUNT: usize = 4;
 /// Largest validator count.
 pub const MAX_VALIDATOR_COUNT: usize = 256;
-/// Governance can raise the validator count to this, or to twice that of the genesis file.
-pub const MIN_VALIDATOR_CAPACITY: usize = 64;
 /// Largest number of client and auditor keys in a genesis file.
 pub const MAX_REGISTERED_KEY_COUNT: usize = 100_000;
 /// Largest payload of one request.

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::member_proof::ProofIndex;
 use super::{DamageSummary, Proposal, SetMember, ValidatorKeys};
-use crate::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_CAPACITY};
+use crate::limits::MAX_VALIDATOR_COUNT;
 use crate::{
     Genesis, Height, Position, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet,
 };
@@ -19,7 +19,8 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Registry {
     pub(super) set_number: u64,
-    pub(super) max_validator_count: u16,
+    /// The validator count to which the additions of releases before 0.4.0 are limited.
+    pub(super) earlier_capacity: u16,
     /// Every member that the ledger has ever had, in order of admission.
     pub(super) members: Vec<MemberRecord>,
     pub(super) auditors: Vec<AuditorRecord>,
@@ -158,11 +159,10 @@ impl Registry {
             AuditorRecord { name, public_key, is_suspended: false }
         });
         let auditors = auditors.collect();
-        let max_validator_count =
-            (2 * members.len()).clamp(MIN_VALIDATOR_CAPACITY, MAX_VALIDATOR_COUNT) as u16;
+        let earlier_capacity = (2 * members.len()).clamp(64, MAX_VALIDATOR_COUNT) as u16;
         Self {
             set_number: 0,
-            max_validator_count,
+            earlier_capacity,
             members,
             auditors,
             keys: Arc::new(keys),
@@ -177,7 +177,7 @@ impl Registry {
     pub(crate) fn deserialize_format_3(reader: &mut impl io::Read) -> io::Result<Self> {
         let registry = Self {
             set_number: BorshDeserialize::deserialize_reader(reader)?,
-            max_validator_count: BorshDeserialize::deserialize_reader(reader)?,
+            earlier_capacity: BorshDeserialize::deserialize_reader(reader)?,
             members: BorshDeserialize::deserialize_reader(reader)?,
             auditors: BorshDeserialize::deserialize_reader(reader)?,
             keys: BorshDeserialize::deserialize_reader(reader)?,
@@ -194,12 +194,6 @@ impl Registry {
     /// Returns the number of the current validator set.
     pub fn get_set_number(&self) -> u64 {
         self.set_number
-    }
-
-    /// Returns the largest validator set that this ledger can have. Stored certificates are records
-    /// of one size, which the genesis file must therefore fix.
-    pub fn get_max_validator_count(&self) -> usize {
-        self.max_validator_count.into()
     }
 
     /// Returns every member that the ledger has ever had, in order of admission.

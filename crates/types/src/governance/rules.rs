@@ -12,7 +12,7 @@ use super::{
 use crate::committee::compute_quorum;
 use crate::limits::{
     MAX_KEY_REPLACEMENT_COUNT, MAX_NAME_BYTES, MAX_OPEN_PROPOSAL_COUNT, MAX_REGISTRATION_COUNT,
-    MIN_VALIDATOR_COUNT,
+    MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT,
 };
 use crate::{Digest, Entry, EntryKind, Height, Position, PublicKey, Request, Timestamp};
 
@@ -90,7 +90,7 @@ pub enum GovernanceError {
     )]
     ReplacementLimit,
     #[error(
-        "the validator count would be below {MIN_VALIDATOR_COUNT} or above the capacity of this ledger"
+        "the validator count would be below {MIN_VALIDATOR_COUNT} or above {MAX_VALIDATOR_COUNT}"
     )]
     ValidatorCount,
     #[error("more than f validators would be suspended")]
@@ -237,7 +237,11 @@ impl Registry {
                 require(addresses.is_well_formed(), Error::InvalidAddress)?;
                 let members = self.members.iter();
                 let count = members.filter(|member| member.status != MemberStatus::Removed).count();
-                require(count < self.get_max_validator_count(), Error::ValidatorCount)?;
+                let capacity = match action {
+                    Action::AddValidator { .. } => MAX_VALIDATOR_COUNT,
+                    _ => self.earlier_capacity.into(),
+                };
+                require(count < capacity, Error::ValidatorCount)?;
                 // Each member that the ledger has ever had needs a `MemberId`.
                 require(self.members.len() < u16::MAX.into(), Error::ValidatorCount)?;
                 require(*governance_key != keys.public_key, Error::InvalidKey)?;

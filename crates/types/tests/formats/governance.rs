@@ -12,6 +12,7 @@ use kiravale_types::governance::{
     DamageRecord, EntryLocation, GovernanceAction as Action, GovernanceEntry as Entry,
     GovernanceError as Error, Proposal, ProvenKey, RuleVersion, SetChangeError, ValidatorKeys,
 };
+use kiravale_types::limits::MAX_VALIDATOR_COUNT;
 use kiravale_types::{
     Addresses, CertificateError, CommitCertificate, Digest, EntryKind, Height, MemberId, Position,
     Registry, Role, SecretKey, Timestamp, ValidatorIndex, ValidatorSetHistory,
@@ -329,5 +330,16 @@ fn member_ids_survive_random_removals_and_additions() {
             assert_eq!(committee.find_member_id(&format_name(*member)), Some(id));
             assert_eq!(committee.find_member_index(id).map(ValidatorIndex::as_usize), index);
         }
+    }
+}
+
+#[test]
+fn four_founders_can_add_members_up_to_the_largest_set() {
+    let mut ledger = Ledger::new(4);
+    for count in 5..=MAX_VALIDATOR_COUNT + 1 {
+        let (name, keys) = (format_name(count), ValidatorKeys::derive(&SecretKey::generate()));
+        let addition = Action::new_addition(name, &SecretKey::generate(), keys, build_addresses());
+        let expected = (count > MAX_VALIDATOR_COUNT).then_some(Error::ValidatorCount);
+        assert_eq!(ledger.pass_action(addition).err(), expected);
     }
 }
