@@ -54,3 +54,8 @@ Medians of 15 calls, with four validators of a development build on one busy mac
 - Each server makes one linearizable read per 10 s, off the API thread, and keeps a connection to each validator's API.
 - A revoked key can still read the entries before its revocation, for one lease.
 - `key-succession` stays, because it stops a suspended auditor's replica at once, and not after a lease.
+
+## Check
+
+No older reproduction needed an adaptation for these rules, among those that were run because they read while validators are down. They include
+`audit_follow_accepts_shorter_ledger`, `replica_lags_and_serves_revoked_key`, `linearizable_read_misses_set_change` and `stale_after_power_loss`.

@@ -21,3 +21,8 @@ member that registers many keys.
 **Early responses (K361).** The server stopped reading a body once it had a response, so a client that was still sending saw a reset in place of
 401. That held for 404, 405 and 429 too; only 413 had its own loop. Now every HTTP body that a handler drops is read in the background, for up to
 64 MiB and 60 s. Reading it before the response would delay the clients that do stop at an early status.
+
+**Check.** The reproductions of K353 and K361 pass unchanged. The seven in `stress/` pass with an adapted `stress_support.py`, which generates the
+gRPC messages that the Python SDK no longer ships. On a saturated machine, `member_keys_close_other_connections` once exceeded its 35 s for set-up, and
+`lookups_block_api_thread` took 4.8 s of its 5 s. Run side by side with 0.3.0, that set-up took 16.8 s against 16.5 s, mostly in the script, and
+the slowest command 1.0 s against 0.8 s. That compares a development build with a release build.
