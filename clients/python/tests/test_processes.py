@@ -311,3 +311,25 @@ def test_a_signer_error_has_the_exception_of_the_callback_as_its_cause(devnet: D
     with Client(devnet.read_consortium(), signer) as client, pytest.raises(SignerError) as error:
         client.submit(build_record())
     assert isinstance(error.value.__cause__, ZeroDivisionError)
+
+
+@pytest.mark.parametrize("max_pending_requests", [3, 4096])
+def test_a_batch_signs_a_limited_number_of_records_concurrently(
+    devnet: Devnet, max_pending_requests: int
+) -> None:
+    signer, active_messages, active_counts = devnet.read_signer(), set[bytes](), []
+
+    async def sign_message(message: bytes) -> bytes:
+        if b"kiravale/request/" in message:
+            active_messages.add(message)
+        active_counts.append(len(active_messages))
+        await asyncio.sleep(0.01)
+        active_messages.discard(message)
+        return await signer.sign_message(message)
+
+    config = ClientConfig(max_pending_requests=max_pending_requests)
+    with Client(
+        devnet.read_consortium(), Signer(signer.public_key, sign_message), config
+    ) as client:
+        assert len(client.submit_many([build_record() for _ in range(300)], TIMEOUT_S)) == 300
+    assert 1 < max(active_counts) <= min(64, max_pending_requests)

@@ -5,14 +5,18 @@ use std::pin::pin;
 use std::vec;
 
 use futures::channel::mpsc;
+use futures::future::{poll_immediate, ready};
+use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::{Client, Error, Record};
-use tokio::task::yield_now;
+use tokio::task::{unconstrained, yield_now};
 
 use crate::mailbox::Responder;
 use crate::values::encode_certificate;
 
-/// The client's thread sends and receives after this many signatures.
+/// The most concurrent signatures. A signing callback so costs one wake-up for many of them.
+const MAX_SIGNING_COUNT: usize = 64;
+/// The call yields after its first record, which Python's thread signs, and then after this many.
 const SIGNING_GROUP_SIZE: usize = 64;
 /// The most certificates in one event.
 const MAX_RESULT_GROUP_SIZE: usize = 256;
@@ -33,11 +37,22 @@ pub async fn submit_records(
     let (sender, submissions) = mpsc::unbounded();
     let start_submissions = async move {
         let mut unsent = UnsentRecords { client, records: records.into_iter() };
-        for (index, record) in unsent.records.by_ref().enumerate() {
-            let result = client.start_submission(record).await;
-            let has_failed = result.is_err();
-            if sender.unbounded_send(result).is_err() || has_failed {
-                break;
+        let mut calls = FuturesOrdered::new();
+        for index in 0.. {
+            if let Some(record) = unsent.records.next() {
+                let mut call = Box::pin(unconstrained(client.start_submission(record)));
+                // After its first poll, dropping the call lists the record as failed.
+                calls.push_back(match poll_immediate(&mut call).await {
+                    Some(result) => ready(result).left_future(),
+                    None => call.right_future(),
+                });
+            }
+            if calls.len() == MAX_SIGNING_COUNT || unsent.records.len() == 0 {
+                let Some(result) = calls.next().await else { break };
+                let has_failed = result.is_err();
+                if sender.unbounded_send(result).is_err() || has_failed {
+                    break;
+                }
             }
             if index % SIGNING_GROUP_SIZE == 0 {
                 yield_now().await;

@@ -32,7 +32,6 @@ pub struct Client {
     owner: OwnerProcess,
     consortium: Arc<Consortium>,
     evidence: Arc<EvidenceQueue>,
-    is_ordered: bool,
     /// `None` once closed. Its holder has the GIL and runs no Python code, so nobody waits for it.
     state: Mutex<Option<OpenClient>>,
 }
@@ -77,7 +76,7 @@ impl Client {
         let signer = settings.build_signer(callback_sender.clone())?;
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
-        let runtime = Runtime::start_thread()?;
+        let runtime = Runtime::start_threads()?;
         let client = {
             let _context = runtime.enter_context();
             sdk::Client::new(consortium.clone(), signer, config).map_err(build_value_error)?
@@ -86,7 +85,6 @@ impl Client {
             owner: OwnerProcess::get_current(),
             consortium,
             evidence,
-            is_ordered: settings.is_ordered,
             state: Mutex::new(Some(OpenClient { client, runtime, callback_sender })),
         })
     }
@@ -96,7 +94,7 @@ impl Client {
         if !self.owner.is_current() {
             return mem::forget(state);
         }
-        state.runtime.stop_thread();
+        drop(state.runtime);
         state.callback_sender.close_mailbox();
     }
 
@@ -277,18 +275,13 @@ impl Client {
             .map_err(|_| ClosedError::new_err("the client is closed"))
     }
 
-    /// A record takes its index in the order at its first poll, so in ordered mode that happens here.
+    /// A record takes its index in the order at its first poll, so that happens here.
     fn spawn_submission<F: Future<Output = ()> + Send + 'static>(
         &self,
         submit: impl FnOnce(sdk::Client) -> F,
     ) -> PyResult<Call> {
         let OpenClient { client, runtime, .. } = &*self.get_state()?;
-        let future = submit(client.clone()).boxed();
-        Ok(if self.is_ordered {
-            runtime.poll_and_spawn_call(future)
-        } else {
-            runtime.spawn_call(future)
-        })
+        Ok(runtime.poll_and_spawn_call(submit(client.clone()).boxed()))
     }
 
     fn spawn_read<T: Value, F: Future<Output = Result<T, Error>> + Send + 'static>(

@@ -7,7 +7,7 @@ use kiravale_client::{Error, Signer};
 use kiravale_types::{PublicKey, Signature};
 
 /// It makes the same signatures as [`kiravale_types::SecretKey`], with faster arithmetic. Signing is
-/// the largest cost of a client's one thread (`journal/python-on-the-rust-client.md`).
+/// the largest cost of a submission (`journal/python-on-the-rust-client.md`).
 pub struct KeySigner {
     public_key: PublicKey,
     key_pair: Ed25519KeyPair,
