@@ -22,7 +22,9 @@ log waits for a directory that holds the tag of the last synced record, because 
 
 **A start during the outage** cannot tell it from a loss. Refusing to start without a log would make every real loss manual, and
 a rejoining validator must sync its peers' identities, so it does write to the substitute. It returns to a directory that was
-last written after the substitute and before the start. That test uses file times, and no safety depends on it:
+in use before the substitute, according to `directory-history.json`, and has later writes than the substitute first had. The first version compared only
+file times. A model-made test showed that a second start during the outage made the substitute the newer one, which halted commits (K474).
+No safety depends on the test:
 
 - If the process has synced no vote, the returned log has every vote, and the recovery equals a restart.
 - Otherwise the returned log lacks votes that this process knows of. It is discarded, and the validator rejoins again.

@@ -106,10 +106,11 @@ def test_commits_resume_after_an_outage_and_its_substitute_is_unchanged(
         assert not (devnet.get_data_directory(validator) / "damage.json").exists()
 
 
+@pytest.mark.parametrize("start_count", [1, 2])
 @pytest.mark.parametrize("content", ["absent", "older copy"])
 @pytest.mark.parametrize("name", ["vote-log", "ledger"])
 def test_validators_that_start_during_an_outage_return_to_their_directories(
-    devnet: Devnet, name: str, content: str
+    devnet: Devnet, name: str, content: str, start_count: int
 ) -> None:
     for validator in AFFECTED:
         create_substitute(devnet, validator, name, content)
@@ -120,14 +121,34 @@ def test_validators_that_start_during_an_outage_return_to_their_directories(
         for validator in AFFECTED:
             devnet.stop_devnet_validator(validator)
             exchange_directory(devnet, validator, name, "original", "substitute")
-        for validator in AFFECTED:
-            stack.enter_context(devnet.run_validator(validator))
         phase, count = ("rejoining", 2) if name == "vote-log" else ("voting", 4)
         script = "kiravale status --json || true"
-        wait_until(lambda: devnet.run_script(script).count(f'"{phase}"') == count)
+        for _ in range(start_count):
+            stack.close()
+            for validator in AFFECTED:
+                stack.enter_context(devnet.run_validator(validator))
+            wait_until(lambda: devnet.run_script(script).count(f'"{phase}"') == count)
         for validator in AFFECTED:
             exchange_directory(devnet, validator, name, "substitute", "original")
         check_recovery(devnet, entry)
+
+
+def test_substitute_of_an_earlier_outage_is_not_taken_for_the_original(devnet: Devnet) -> None:
+    entry = devnet.submit_record("LC-1", "issued")["entry"]
+    devnet.stop_devnet_validator(3)
+    exchange_directory(devnet, 3, "vote-log", "original", "substitute")
+    with devnet.run_validator(3):
+        devnet.wait_until_voting(3)
+    exchange_directory(devnet, 3, "vote-log", "substitute", "original")
+    expected_files = read_files(get_side_path(devnet, "substitute", 3))
+    with devnet.run_validator(3) as match:
+        devnet.wait_until_voting(3)
+        exchange_directory(devnet, 3, "vote-log", "original", "substitute")
+        script = f"curl -sS http://{match[1]}/metrics | grep '^kiravale_failed_recoveries '"
+        wait_until(lambda: float(devnet.run_script(script).split()[1]) >= 2)
+        exchange_directory(devnet, 3, "vote-log", "substitute", "original")
+        check_recovery(devnet, entry)
+    assert read_files(get_side_path(devnet, "substitute", 3)) == expected_files
 
 
 def test_log_that_returns_after_a_rejoin_is_discarded(devnet: Devnet) -> None:

@@ -5,9 +5,10 @@
 //!
 //! - The directory returns.
 //! - It was deleted, and so cannot return. A vote log's replacement must hold this process's votes.
-//! - The other directory is the one of the previous process: this one started during the outage.
+//! - The other directory is that of an earlier process: this one started during the outage.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -15,12 +16,18 @@ use std::time::SystemTime;
 use anyhow::{Result, bail, ensure};
 use kiravale_ledger::{
     DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory, SEGMENT_DIRECTORY,
-    VoteTracker,
+    VoteTracker, read_from_device,
 };
+use kiravale_types::encoding::format_json;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
 
+/// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
+/// cause a wait, or the recovery that a restart would perform.
+const HISTORY_FILE: &str = "directory-history.json";
+const MAX_HISTORY_LENGTH: usize = 256;
 const OUTAGE_ADVICE: &str = "the validator writes nothing, and resumes when it is back; if it is \
     gone or was replaced on purpose, restart the validator; see \"A missing directory\" in \
     docs/runbooks.md";
@@ -39,8 +46,20 @@ struct StateDirectory {
     pin: Arc<PinnedDirectory>,
     /// `None` for the data directory, whose own files hold no history.
     kind: Option<DirectoryKind>,
-    /// The result of [`find_last_write`] when it was pinned.
-    initial_write: Option<SystemTime>,
+    first_use: FirstUse,
+    /// The directories that were first used before it.
+    earlier_ids: Vec<DirectoryId>,
+}
+
+/// The inode number and the creation time. Unlike the device number, they outlast a reboot.
+type DirectoryId = (u64, Option<SystemTime>);
+
+/// One item of [`HISTORY_FILE`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct FirstUse {
+    id: DirectoryId,
+    /// The result of [`find_last_write`] before that use.
+    last_write: Option<SystemTime>,
 }
 
 impl DirectoryGuard {
@@ -100,27 +119,31 @@ impl DirectoryGuard {
         Ok(())
     }
 
-    /// Returns whether the paths of `replaced` now name directories that were written later than
-    /// those, and before this process started. No copy of `replaced` is, unless it is older than
-    /// the process. A wrong clock can cause a wait, or the recovery that a restart would perform.
+    /// Returns whether the paths of `replaced` now name directories that a process had used before
+    /// those, and that hold later writes than those did at their first use. So neither a copy, nor an
+    /// earlier outage's substitute, nor the source of a deliberate move qualifies.
     fn has_previous_directories(&self, replaced: &[StateDirectory]) -> io::Result<bool> {
         let (mut initial_write, mut last_write) = (None, None);
-        for directory in replaced {
-            let own_write = directory.initial_write.filter(|&time| time < self.started_at);
-            let other_write = find_last_write(directory.pin.get_path(), directory.kind)?;
-            if own_write.is_some() && other_write.is_none() {
-                return Ok(false);
+        for StateDirectory { pin, kind, first_use, earlier_ids } in replaced {
+            match find_last_write(pin.get_path(), *kind)? {
+                None if first_use.last_write.is_none() => {}
+                Some(time) if earlier_ids.contains(&read_directory_id(pin.get_path())?) => {
+                    initial_write = initial_write.max(first_use.last_write);
+                    last_write = last_write.max(Some(time));
+                }
+                _ => return Ok(false),
             }
-            (initial_write, last_write) =
-                (initial_write.max(own_write), last_write.max(other_write));
         }
-        Ok(initial_write < last_write && last_write < Some(self.started_at))
+        Ok(initial_write < last_write)
     }
 
     /// Also binds `disk` to the state directories that were created since the last call.
     pub fn bind_directories(&self, disk: &Disk) -> io::Result<()> {
         let mut directories = self.directories.lock();
         let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
+        let history_path = self.data_path.join(HISTORY_FILE);
+        let mut history: Vec<FirstUse> = read_history(&history_path).unwrap_or_default();
+        let stored_count = history.len();
         for (path, kind) in [
             (self.data_path.clone(), None),
             (self.data_path.join(DataDirectory::VOTE_LOG_DIRECTORY), Some(DirectoryKind::VoteLog)),
@@ -130,13 +153,39 @@ impl DirectoryGuard {
         ] {
             if path.is_dir() && directories.iter().all(|it| it.pin.get_path() != path) {
                 let pin = PinnedDirectory::open(&path)?.into();
-                let initial_write = find_last_write(&path, kind)?;
-                directories.push(StateDirectory { pin, kind, initial_write });
+                let id = read_directory_id(&path)?;
+                let index = history.iter().position(|it| it.id == id).unwrap_or(history.len());
+                if index == history.len() {
+                    let last_write =
+                        find_last_write(&path, kind)?.filter(|&it| it < self.started_at);
+                    history.push(FirstUse { id, last_write });
+                }
+                let earlier_ids = history[..index].iter().map(|it| it.id).collect();
+                directories.push(StateDirectory {
+                    pin,
+                    kind,
+                    first_use: history[index],
+                    earlier_ids,
+                });
             }
         }
         disk.bind_directories(directories.iter().map(|it| it.pin.clone()).collect());
+        let text = format_json(&&history[history.len().saturating_sub(MAX_HISTORY_LENGTH)..]);
+        if history.len() > stored_count
+            && let Err(error) = disk.replace_file(&history_path, text.as_bytes())
+        {
+            tracing::warn!(%error, "cannot write {HISTORY_FILE}");
+        }
         Ok(())
     }
+}
+
+fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {
+    Ok(serde_json::from_slice(&read_from_device(path, 0..1 << 20)?)?)
+}
+
+fn read_directory_id(path: &Path) -> io::Result<DirectoryId> {
+    path.metadata().map(|metadata| (metadata.ino(), metadata.created().ok()))
 }
 
 /// Returns the latest modification time of the product's files in the directory `path`.
