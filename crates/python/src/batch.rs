@@ -2,15 +2,14 @@
 
 use std::future::pending;
 use std::pin::pin;
-use std::vec;
 
 use futures::channel::mpsc;
-use futures::future::{poll_immediate, ready};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use kiravale_client::{Client, Error, Record};
-use tokio::task::{unconstrained, yield_now};
+use kiravale_client::Error;
+use tokio::task::yield_now;
 
+use crate::call_queue::QueuedRecords;
 use crate::mailbox::Responder;
 use crate::values::encode_certificate;
 
@@ -21,33 +20,18 @@ const SIGNING_GROUP_SIZE: usize = 64;
 /// The most certificates in one event.
 const MAX_RESULT_GROUP_SIZE: usize = 256;
 
-/// In ordered mode, the records that remain at a drop count as failed, so no later call passes them.
-struct UnsentRecords<'a> {
-    client: &'a Client,
-    records: vec::IntoIter<Record>,
-}
-
 /// Sends the certificates of `records` to `responder` in their order, up to the first failure.
 pub async fn submit_records(
-    client: &Client,
-    records: Vec<Record>,
+    mut records: QueuedRecords,
     responder: &Responder,
 ) -> Result<(), Error> {
     // The length of `records` bounds this queue.
     let (sender, submissions) = mpsc::unbounded();
     let start_submissions = async move {
-        let mut unsent = UnsentRecords { client, records: records.into_iter() };
         let mut calls = FuturesOrdered::new();
         for index in 0.. {
-            if let Some(record) = unsent.records.next() {
-                let mut call = Box::pin(unconstrained(client.start_submission(record)));
-                // After its first poll, dropping the call lists the record as failed.
-                calls.push_back(match poll_immediate(&mut call).await {
-                    Some(result) => ready(result).left_future(),
-                    None => call.right_future(),
-                });
-            }
-            if calls.len() == MAX_SIGNING_COUNT || unsent.records.len() == 0 {
+            calls.extend(records.start_next_record().await);
+            if calls.len() == MAX_SIGNING_COUNT || records.is_empty() {
                 let Some(result) = calls.next().await else { break };
                 let has_failed = result.is_err();
                 if sender.unbounded_send(result).is_err() || has_failed {
@@ -72,11 +56,5 @@ pub async fn submit_records(
         biased;
         result = start_submissions.then(|()| pending()) => result,
         result = send_certificates => result,
-    }
-}
-
-impl Drop for UnsentRecords<'_> {
-    fn drop(&mut self) {
-        self.records.by_ref().for_each(|record| self.client.fail_record(record.request_id));
     }
 }

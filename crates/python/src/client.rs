@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{self, Either};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use kiravale_client::{
     self as sdk, ClientConfig, Consortium, Error, Replica, Signer, SubscriptionFilter,
 };
@@ -18,6 +18,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::prelude::*;
 
 use crate::batch::submit_records;
+use crate::call_queue::{CallQueue, QueuedRecords};
 use crate::callbacks::{CallbackSigner, EvidenceQueue};
 use crate::key_signer::KeySigner;
 use crate::mailbox::{EventSender, Mailbox, Responder, Value};
@@ -39,6 +40,7 @@ pub struct Client {
 struct OpenClient {
     client: sdk::Client,
     runtime: Runtime,
+    call_queue: Option<Arc<CallQueue>>,
     callback_sender: EventSender,
 }
 
@@ -76,6 +78,7 @@ impl Client {
         let signer = settings.build_signer(callback_sender.clone())?;
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
+        let call_queue = config.is_ordered.then(Arc::default);
         let runtime = Runtime::start_threads()?;
         let client = {
             let _context = runtime.enter_context();
@@ -85,7 +88,7 @@ impl Client {
             owner: OwnerProcess::get_current(),
             consortium,
             evidence,
-            state: Mutex::new(Some(OpenClient { client, runtime, callback_sender })),
+            state: Mutex::new(Some(OpenClient { client, runtime, call_queue, callback_sender })),
         })
     }
 
@@ -112,17 +115,19 @@ impl Client {
     }
 
     fn submit(&self, record: RecordArgument, responder: Responder) -> PyResult<Call> {
-        self.spawn_submission(async |client| {
-            responder.send_result(client.submit(record.0).await.map(encode_certificate));
-        })
+        let state = self.get_state()?;
+        let outcome = state.queue_records(vec![record]).start_sole_record().try_flatten();
+        let call = outcome.map(|result| responder.send_result(result.map(encode_certificate)));
+        Ok(state.runtime.poll_and_spawn_call(call.boxed()))
     }
 
     fn submit_many(&self, records: Vec<RecordArgument>, responder: Responder) -> PyResult<Call> {
-        let records = records.into_iter().map(|record| record.0).collect();
-        self.spawn_submission(async |client| {
-            let result = submit_records(&client, records, &responder).await;
+        let state = self.get_state()?;
+        let records = state.queue_records(records);
+        Ok(state.runtime.poll_and_spawn_call(Box::pin(async {
+            let result = submit_records(records, &responder).await;
             responder.send_result(result);
-        })
+        })))
     }
 
     /// Also returns whether the record is queued already. Otherwise a progress event reports that.
@@ -132,8 +137,8 @@ impl Client {
         responder: Responder,
     ) -> PyResult<(Call, bool)> {
         let state = self.get_state()?;
-        let (client, _context) = (state.client.clone(), state.runtime.enter_context());
-        let mut queueing = Box::pin(async move { client.start_submission(record.0).await });
+        let _context = state.runtime.enter_context();
+        let mut queueing = state.queue_records(vec![record]).start_sole_record().boxed();
         let (is_queued, queueing) = match queueing.as_mut().now_or_never() {
             Some(result) => (result.is_ok(), Either::Left(future::ready(result))),
             None => (false, Either::Right(queueing)),
@@ -152,10 +157,12 @@ impl Client {
         Ok((state.runtime.spawn_call(call.boxed()), is_queued))
     }
 
-    fn fail_record(&self, request_id: [u8; 16]) -> PyResult<()> {
+    fn fail_records(&self, request_ids: Vec<[u8; 16]>) -> PyResult<()> {
         let state = self.get_state()?;
         let _context = state.runtime.enter_context();
-        state.client.fail_record(RequestId(request_id));
+        state
+            .queue_records(Vec::new())
+            .leave_queue(request_ids.into_iter().map(RequestId).collect());
         Ok(())
     }
 
@@ -275,15 +282,6 @@ impl Client {
             .map_err(|_| ClosedError::new_err("the client is closed"))
     }
 
-    /// A record takes its index in the order at its first poll, so that happens here.
-    fn spawn_submission<F: Future<Output = ()> + Send + 'static>(
-        &self,
-        submit: impl FnOnce(sdk::Client) -> F,
-    ) -> PyResult<Call> {
-        let OpenClient { client, runtime, .. } = &*self.get_state()?;
-        Ok(runtime.poll_and_spawn_call(submit(client.clone()).boxed()))
-    }
-
     fn spawn_read<T: Value, F: Future<Output = Result<T, Error>> + Send + 'static>(
         &self,
         responder: Responder,
@@ -292,6 +290,13 @@ impl Client {
         let state = self.get_state()?;
         let future = read(state.client.clone()).map(|result| responder.send_result(result));
         Ok(state.runtime.spawn_call(future.boxed()))
+    }
+}
+
+impl OpenClient {
+    fn queue_records(&self, records: Vec<RecordArgument>) -> QueuedRecords {
+        let records = records.into_iter().map(|record| record.0).collect();
+        QueuedRecords::new(self.client.clone(), records, self.call_queue.as_ref())
     }
 }
 

@@ -7,6 +7,7 @@
 //! `_native.pyi` declares the interface.
 
 mod batch;
+mod call_queue;
 mod callbacks;
 mod client;
 mod key_signer;
@@ -19,7 +20,10 @@ mod values;
 mod _native {
     #[pymodule_export]
     use crate::{
-        callbacks::SigningRequest, client::Client, mailbox::Mailbox, runtime::Call,
+        callbacks::SigningRequest,
+        client::Client,
+        mailbox::{EventRoute, Mailbox},
+        runtime::Call,
         subscription::Subscription,
     };
 }

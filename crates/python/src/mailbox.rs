@@ -38,9 +38,19 @@ pub struct Mailbox(Arc<Queue>);
 pub struct EventSender(Weak<Queue>);
 
 /// Sends the events of one call. If it is dropped before the result, that is [`Error::Closed`].
-pub struct Responder {
-    sender: EventSender,
-    call_id: u64,
+pub struct Responder(Option<EventRoute>);
+
+/// The destination of a call's events. An ordered call starts before its event loop is known.
+#[derive(Clone)]
+#[pyclass(frozen, module = "kiravale._native")]
+pub struct EventRoute {
+    owner: OwnerProcess,
+    state: Arc<Mutex<RouteState>>,
+}
+
+enum RouteState {
+    Buffering(Vec<(EventKind, DeferredValue)>),
+    Connected(EventSender, u64),
 }
 
 struct Queue {
@@ -98,9 +108,7 @@ impl Mailbox {
 
 impl EventSender {
     pub fn send_event(&self, id: u64, kind: EventKind, value: impl Value) {
-        self.update_state(|state| {
-            state.events.push((id, kind, Box::new(|py| value.into_py_any(py))))
-        });
+        self.update_state(|state| state.events.push((id, kind, defer_value(value))));
     }
 
     pub fn close_mailbox(&self) {
@@ -121,16 +129,52 @@ impl EventSender {
     }
 }
 
+#[pymethods]
+impl EventRoute {
+    #[new]
+    fn new() -> Self {
+        let state = Arc::new(Mutex::new(RouteState::Buffering(Vec::new())));
+        Self { owner: OwnerProcess::get_current(), state }
+    }
+
+    fn connect_mailbox(&self, mailbox: &Mailbox, call_id: u64) -> PyResult<()> {
+        self.owner.check_current()?;
+        let mut state = self.state.lock();
+        let connected = RouteState::Connected(mailbox.create_sender(), call_id);
+        if let RouteState::Buffering(events) = mem::replace(&mut *state, connected) {
+            events.into_iter().for_each(|(kind, value)| state.send_event(kind, value));
+        }
+        Ok(())
+    }
+}
+
+impl RouteState {
+    fn send_event(&mut self, kind: EventKind, value: DeferredValue) {
+        match self {
+            Self::Buffering(events) => events.push((kind, value)),
+            Self::Connected(sender, id) => {
+                sender.update_state(|it| it.events.push((*id, kind, value)))
+            }
+        }
+    }
+}
+
 impl Responder {
     pub fn send_progress(&self, value: impl Value) {
-        self.sender.send_event(self.call_id, EventKind::Progress, value);
+        self.send_event(EventKind::Progress, value);
     }
 
     pub fn send_result(mut self, result: Result<impl Value, Error>) {
-        let sender = mem::take(&mut self.sender);
         match result {
-            Ok(value) => sender.send_event(self.call_id, EventKind::Result, value),
-            Err(error) => sender.send_event(self.call_id, EventKind::Error, encode_error(error)),
+            Ok(value) => self.send_event(EventKind::Result, value),
+            Err(error) => self.send_event(EventKind::Error, encode_error(error)),
+        }
+        self.0 = None;
+    }
+
+    fn send_event(&self, kind: EventKind, value: impl Value) {
+        if let Some(route) = &self.0 {
+            route.state.lock().send_event(kind, defer_value(value));
         }
     }
 }
@@ -139,15 +183,18 @@ impl<'py> FromPyObject<'_, 'py> for Responder {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (mailbox, call_id): (Bound<'py, Mailbox>, u64) = object.extract()?;
-        Ok(Self { sender: mailbox.get().create_sender(), call_id })
+        Ok(Self(Some(object.cast::<EventRoute>()?.get().clone())))
     }
 }
 
 impl Drop for Responder {
     fn drop(&mut self) {
-        if self.sender.0.upgrade().is_some_and(|queue| queue.owner.is_current()) {
-            self.sender.send_event(self.call_id, EventKind::Error, encode_error(Error::Closed));
+        if self.0.is_some() {
+            self.send_event(EventKind::Error, encode_error(Error::Closed));
         }
     }
+}
+
+fn defer_value(value: impl Value) -> DeferredValue {
+    Box::new(|py| value.into_py_any(py))
 }

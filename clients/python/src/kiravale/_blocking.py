@@ -10,7 +10,7 @@ import time
 from typing import TypeVar
 
 from kiravale._arguments import check_duration
-from kiravale._native import Mailbox
+from kiravale._native import EventRoute, Mailbox
 from kiravale._operations import EventKind, Operation, Session
 
 T = TypeVar("T")
@@ -40,8 +40,9 @@ def wait_for_events(mailbox: Mailbox, timeout_s: float = math.inf) -> None:
 
 
 def run_operation(session: Session, operation: Operation[T], deadline: float) -> T:
-    mailbox = Mailbox()
-    call = operation.start_call((mailbox, 0))
+    mailbox, route = Mailbox(), EventRoute()
+    route.connect_mailbox(mailbox, 0)
+    call = operation.start_call(route)
     try:
         while True:
             wait_for_events(mailbox, max(0, deadline - time.monotonic()))

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from kiravale import _values
-from kiravale._native import Call, Mailbox
+from kiravale._native import Call, EventRoute, Mailbox
 from kiravale._operations import EventKind, Operation, Session
 from kiravale.certificate import CommitCertificate
 
@@ -24,9 +24,8 @@ class Dispatcher:
         self._call_ids = itertools.count()
         self._calls: dict[int, _PendingCall] = {}
 
-    async def run_operation(self, operation: Operation[T]) -> T:
-        call_id = next(self._call_ids)
-        call = operation.start_call((self._mailbox, call_id))
+    async def wait_for_result(self, operation: Operation[T], call: Call, route: EventRoute) -> T:
+        route.connect_mailbox(self._mailbox, call_id := next(self._call_ids))
         result: asyncio.Future[T] = self._loop.create_future()
         try:
             self._add_call(
@@ -39,11 +38,10 @@ class Dispatcher:
             # An exception's traceback would form a cycle, and keep the descriptor open.
             del self, result
 
-    async def start_submission(
-        self, record: _values.EncodedRecord
+    async def wait_until_queued(
+        self, call: Call, is_queued: bool, route: EventRoute
     ) -> asyncio.Future[CommitCertificate]:
-        call_id = next(self._call_ids)
-        call, is_queued = self._session.native.start_submission(record, (self._mailbox, call_id))
+        route.connect_mailbox(self._mailbox, call_id := next(self._call_ids))
         outcome: asyncio.Future[CommitCertificate] = self._loop.create_future()
         queued_call: _PendingCall = (call, outcome, _values.decode_certificate, lambda _: None)
         if is_queued:

@@ -44,8 +44,7 @@ class EventKind:
 
 
 class Operation(NamedTuple, Generic[T]):
-    #: Takes the mailbox of the call's events, and their id.
-    start_call: Callable[[tuple[_native.Mailbox, int]], _native.Call]
+    start_call: Callable[[_native.EventRoute], _native.Call]
     decode_result: Callable[[Any], T]
     handle_progress: Callable[[Any], object] = lambda _: None
 
@@ -57,7 +56,7 @@ class Session:
         self.consortium = check_type("consortium", consortium, Consortium)
         self.signer = check_type("signer", signer, Signer)
         config = ClientConfig() if config is None else check_type("config", config, ClientConfig)
-        self._on_evidence = config.on_evidence
+        self.is_ordered, self._on_evidence = config.is_ordered, config.on_evidence
         #: Only its message passes through the core, so this supplies its cause.
         self.last_signer_error: SignerError | None = None
         history, seed, replica = consortium.get_history(), signer._seed, config.replica
@@ -112,9 +111,8 @@ class Session:
         try:
             return list(map(_values.encode_record, records))
         except (TypeError, FormatError):
-            for record in records:
-                if isinstance(record, Record):
-                    self.native.fail_record(record.request_id.bytes)
+            request_ids = [it.request_id.bytes for it in records if isinstance(it, Record)]
+            self.native.fail_records(request_ids)
             raise
 
     def skip_failed_records(self, request_ids: UUID | Iterable[UUID]) -> None:

@@ -2,13 +2,14 @@
 
 import asyncio
 import itertools
-from collections.abc import Awaitable, Collection, Iterable
-from typing import Self, TypeVar
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from typing import Any, Self, TypeVar
 from uuid import UUID
 from weakref import WeakValueDictionary
 
 from kiravale._callbacks import CallbackRunner
 from kiravale._dispatcher import Dispatcher
+from kiravale._native import EventRoute
 from kiravale._operations import Operation, Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
@@ -53,28 +54,32 @@ class AsyncClient:
         self._session.close()
         self._callback_runner = None
 
-    async def submit(self, record: Record) -> CommitCertificate:
+    def submit(self, record: Record) -> Coroutine[Any, Any, CommitCertificate]:
         """Retries until `record` is certified or can never commit.
 
         Without a quorum neither can be proven, so set a timeout. Cancelling does not withdraw the
         request: submit the same record again to learn its outcome.
         """
-        return await self._run_operation(self._session.submit(record))
+        return self._schedule_submission(
+            lambda: self._start_operation(self._session.submit(record))
+        )
 
-    async def start_submission(self, record: Record) -> asyncio.Future[CommitCertificate]:
+    def start_submission(
+        self, record: Record
+    ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        (encoded_record,) = self._session.encode_records([record])
-        outcome = await self._get_dispatcher().start_submission(encoded_record)
-        if next(self._submission_numbers) % _YIELD_INTERVAL == 0:
-            await asyncio.sleep(0)
-        return outcome
+        return self._schedule_submission(lambda: self._queue_record(record))
 
-    async def submit_many(self, records: Iterable[Record]) -> list[CommitCertificate]:
+    def submit_many(
+        self, records: Iterable[Record]
+    ) -> Coroutine[Any, Any, list[CommitCertificate]]:
         """Submits `records` concurrently, and returns their certificates in the same order.
 
         It raises the first failure. Submitting the same records again is safe.
         """
-        return await self._run_operation(self._session.submit_many(records))
+        return self._schedule_submission(
+            lambda: self._start_operation(self._session.submit_many(records))
+        )
 
     def get_failed_request_ids(self) -> list[UUID]:
         """In ordered mode, returns the ids to submit again, in order, before any new record."""
@@ -151,13 +156,59 @@ class AsyncClient:
         """Submits to f + 1 validators other than the accused. Returns whether any finds it new."""
         return await self._run_operation(self._session.submit_evidence(evidence))
 
+    def _schedule_submission(
+        self, start_call: Callable[[], Callable[[], Awaitable[T]]]
+    ) -> Coroutine[Any, Any, T]:
+        """`start_call` returns a function that waits for the result."""
+
+        async def run_call() -> T:
+            return await (wait_for_result or start_call())()
+
+        async def raise_error(error: Exception) -> T:
+            raise error
+
+        try:
+            # Event loops start coroutines in any order, so an ordered call starts before its own.
+            wait_for_result = start_call() if self._session.is_ordered else None
+        except Exception as error:
+            return raise_error(error)
+        return run_call()
+
+    def _queue_record(
+        self, record: Record
+    ) -> Callable[[], Awaitable[asyncio.Future[CommitCertificate]]]:
+        self._attach_callbacks()
+        (encoded_record,), route = self._session.encode_records([record]), EventRoute()
+        call, is_queued = self._session.native.start_submission(encoded_record, route)
+
+        async def wait_until_queued() -> asyncio.Future[CommitCertificate]:
+            outcome = await self._get_dispatcher().wait_until_queued(call, is_queued, route)
+            if next(self._submission_numbers) % _YIELD_INTERVAL == 0:
+                await asyncio.sleep(0)
+            return outcome
+
+        return wait_until_queued
+
+    def _start_operation(self, operation: Operation[T]) -> Callable[[], Awaitable[T]]:
+        self._attach_callbacks()
+        call = operation.start_call(route := EventRoute())
+        return lambda: self._get_dispatcher().wait_for_result(operation, call, route)
+
     def _run_operation(self, operation: Operation[T]) -> Awaitable[T]:
-        return self._get_dispatcher().run_operation(operation)
+        return self._start_operation(operation)()
+
+    def _attach_callbacks(self) -> None:
+        """It precedes the start of a call, so that nothing is submitted if it raises."""
+        if self._callback_runner:
+            try:
+                loop = asyncio.get_running_loop()
+            except RuntimeError:
+                return
+            self._callback_runner.attach_to_loop(loop)
 
     def _get_dispatcher(self) -> Dispatcher:
         loop = asyncio.get_running_loop()
-        if self._callback_runner:
-            self._callback_runner.attach_to_loop(loop)
+        self._attach_callbacks()
         if dispatcher := self._dispatchers.get(loop):
             return dispatcher
         self._dispatchers[loop] = dispatcher = Dispatcher(self._session, loop)

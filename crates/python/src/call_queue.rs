@@ -1,0 +1,95 @@
+//! Passes the records of Python's calls to an ordered client in the order of those calls.
+//!
+//! A batch passes its records as the client has room, so later calls must wait here for its last one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::vec;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_immediate, ready};
+use kiravale_client::{Client, Error, Record, Submission};
+use kiravale_types::RequestId;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::task::unconstrained;
+
+/// The calls that have records left to pass, by their sequence number.
+#[derive(Default)]
+pub struct CallQueue(Mutex<BTreeMap<u64, Slot>>);
+
+enum Slot {
+    /// Dropping the sender tells the call that it is the first.
+    Active(Option<oneshot::Sender<()>>),
+    /// The records of a cancelled or failed call. They count as failed once the slot is the first.
+    Ended(Vec<RequestId>),
+}
+
+/// The records of one call that the client has not received yet.
+pub struct QueuedRecords {
+    client: Client,
+    records: vec::IntoIter<Record>,
+    slot: Option<(Arc<CallQueue>, u64)>,
+    earlier_calls: Option<oneshot::Receiver<()>>,
+}
+
+impl QueuedRecords {
+    /// An unordered client has no `queue`.
+    pub fn new(client: Client, records: Vec<Record>, queue: Option<&Arc<CallQueue>>) -> Self {
+        let mut queued =
+            Self { client, records: records.into_iter(), slot: None, earlier_calls: None };
+        if let Some(queue) = queue {
+            let mut slots = queue.0.lock();
+            let last_number = slots.last_key_value().map(|(&number, _)| number);
+            let (sender, receiver) = last_number.map(|_| oneshot::channel()).unzip();
+            let number = last_number.map_or(0, |number| number + 1);
+            slots.insert(number, Slot::Active(sender));
+            (queued.slot, queued.earlier_calls) = (Some((queue.clone(), number)), receiver);
+        }
+        queued
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.len() == 0
+    }
+
+    /// Passes the next record to the client, and returns the rest of [`Client::start_submission`].
+    pub async fn start_next_record(
+        &mut self,
+    ) -> Option<BoxFuture<'static, Result<Submission, Error>>> {
+        if let Some(earlier_calls) = self.earlier_calls.take() {
+            let _ = earlier_calls.await;
+        }
+        let (client, record) = (self.client.clone(), self.records.next()?);
+        let mut call = unconstrained(async move { client.start_submission(record).await }).boxed();
+        // The first poll fixes the record's index in the order.
+        let result = poll_immediate(&mut call).await;
+        if self.is_empty() {
+            self.leave_queue(Vec::new());
+        }
+        Some(result.map_or(call, |result| ready(result).boxed()))
+    }
+
+    pub async fn start_sole_record(mut self) -> Result<Submission, Error> {
+        self.start_next_record().await.expect("the call has one record").await
+    }
+
+    pub fn leave_queue(&mut self, failed_ids: Vec<RequestId>) {
+        let Some((queue, number)) = self.slot.take() else { return };
+        let mut slots = queue.0.lock();
+        slots.insert(number, Slot::Ended(failed_ids));
+        while let Some(mut first) = slots.first_entry() {
+            match first.get_mut() {
+                Slot::Active(sender) => return *sender = None,
+                Slot::Ended(ids) => ids.iter().for_each(|&id| self.client.fail_record(id)),
+            }
+            first.remove();
+        }
+    }
+}
+
+impl Drop for QueuedRecords {
+    fn drop(&mut self) {
+        self.leave_queue(self.records.as_slice().iter().map(|it| it.request_id).collect());
+    }
+}
