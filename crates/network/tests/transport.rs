@@ -519,3 +519,21 @@ async fn replacement_is_dialed_while_the_silent_connection_is_open() {
     replacement.write_all(&encode_chunks(&[b"frame"])).await.unwrap();
     assert_eq!(first.receive_frames(SECOND, Channel::Control).await, ["frame"]);
 }
+
+#[cfg(feature = "fault-injection")]
+#[tokio::test]
+async fn lane_without_udp_sends_padding_that_no_handler_receives() {
+    let cluster = Cluster::new(2);
+    let [first, mut second] = [FIRST, SECOND].map(|index| cluster.start_node(index));
+    let link = LinkConditions { delay_ms: 20.0, is_udp_blocked: true, ..Default::default() };
+    let conditions = NetworkConditions { links: [(SECOND, link)].into(), bandwidth_mbit_s: None };
+    first.transport.get_emulator().set_conditions(&conditions);
+    second.wait_for_connections(Channel::ALL.len()).await;
+    wait_until(|| {
+        first.transport.get_uplink().get_sent_bytes(kiravale_network::uplink::TrafficClass::Read)
+            > 0
+    })
+    .await;
+    transfer_frames(&first, &mut second).await;
+    assert!(second.connections.try_recv().is_err());
+}

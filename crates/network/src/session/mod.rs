@@ -15,6 +15,7 @@
 //! | Every 150 ms, with `announces_every_chunk` | It does so at once |
 //! | No datagram of the last two announced chunks arrives, or over 5% are lost | All chunks travel over TCP, and probes resume after a backoff |
 //! | The receiver's own socket overflows | It requests the lost chunks, but reports no loss and no blockage |
+//! | No probe is confirmed for 2 s, after [`Session::enable_warm_up`] | Padding opens TCP's congestion window, once |
 //! | The window is full | The sender waits until the peer has consumed chunks |
 //!
 //! The fallback to TCP is the circuit breaker (RFC 8084): a congested path is handed over to BBR. It
@@ -28,6 +29,7 @@ mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod warm_up;
 mod wire;
 
 use std::io;
@@ -144,6 +146,29 @@ impl Session {
     pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool, output: &mut Datagrams) {
         self.ticks_since_output = 0;
         self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback(), output);
+    }
+
+    /// Lets padding raise TCP's window to about `window_bytes` if UDP is blocked.
+    pub fn enable_warm_up(&mut self, window_bytes: usize) {
+        self.sender.warm_up = warm_up::WarmUp::new(window_bytes);
+    }
+
+    /// Returns how much padding is due, while the window has room.
+    pub fn get_due_padding_bytes(&self) -> usize {
+        if self.has_capacity() && !self.is_using_datagrams() {
+            self.sender.warm_up.get_unsent_bytes()
+        } else {
+            0
+        }
+    }
+
+    /// Appends `padding`, which the peer's consumer must skip, to the stream if any is still due.
+    pub fn send_padding(&mut self, padding: Bytes) {
+        if self.get_due_padding_bytes() > 0 {
+            let sequence = self.sender.get_next_sequence();
+            self.sender.warm_up.record_padding(padding.len(), sequence);
+            self.send_chunk(vec![padding], false, &mut Datagrams::default());
+        }
     }
 
     /// Returns the next record to write to the TCP connection.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::packetizer::{MAX_SYMBOL_BYTES, Packetizer};
+use super::warm_up::WarmUp;
 use super::wire::{BASE_SYMBOL_BYTES, SYMBOL_OVERHEAD_BYTES};
 use super::{
     CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, PacketHeader,
@@ -39,11 +40,14 @@ const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
 /// The interval doubles after each unconfirmed round of probes but the first, up to 32 s. At the shortest
 /// one, the sessions of 30 peers send over 5 Mbit/s.
 const MAX_PROBE_DOUBLING_COUNT: u32 = 6;
+/// This round of probes leaves 2 s after the first. If none is confirmed by then, UDP counts as blocked.
+const BLOCKED_ROUND_COUNT: u32 = 4;
 const MIN_BACKOFF_TICK_COUNT: u64 = 20;
 /// Datagrams that worked for this long also reset the backoff.
 const MAX_BACKOFF_TICK_COUNT: u64 = 640;
 
 pub(super) struct Sender {
+    pub warm_up: WarmUp,
     options: SessionOptions,
     counters: LinkCounters,
     packetizer: Packetizer,
@@ -91,6 +95,7 @@ enum Path {
 impl Sender {
     pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         let mut sender = Self {
+            warm_up: WarmUp::default(),
             options,
             packetizer: Packetizer::new(counters.clone()),
             counters,
@@ -297,6 +302,9 @@ impl Sender {
     pub fn handle_tick(&mut self, round_trip: Duration) {
         self.tick += 1;
         self.queue_probes(round_trip);
+        let is_udp_blocked =
+            !self.is_using_datagrams() && self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT;
+        self.warm_up.handle_tick(is_udp_blocked, self.first_sequence, round_trip);
         self.packetizer.handle_tick(&mut self.pending_datagrams);
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
         let min_age = if self.options.announces_every_chunk { 0 } else { OVERDUE_TICK_COUNT };
@@ -313,7 +321,7 @@ impl Sender {
         datagram_bytes.clamp(BASE_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES)
     }
 
-    fn get_next_sequence(&self) -> u64 {
+    pub fn get_next_sequence(&self) -> u64 {
         self.first_sequence + self.chunks.len() as u64
     }
 

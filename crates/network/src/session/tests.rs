@@ -432,3 +432,23 @@ fn probes_continue_at_a_long_round_trip_unless_tcp_has_a_backlog() {
     let last_probe_tick = probe_ticks.max().unwrap();
     assert!((60..150).contains(&last_probe_tick), "last_probe_tick is {last_probe_tick}");
 }
+
+#[test]
+fn padding_is_sent_once_on_a_path_without_udp_and_ends_when_that_is_full() {
+    for (loss_probability, round_tick_count, expected_kib) in
+        [(0.0, 0, 0), (1.0, 0, 16 + 32 + 64), (1.0, 25, 16)]
+    {
+        let mut pair = Pair::start_on_datagrams();
+        pair.sender.enable_warm_up(100 << 10);
+        pair.loss_probability = loss_probability;
+        pair.sender.handle_blockage();
+        for _ in 0..1000 {
+            pair.run_ticks(1);
+            while pair.sender.get_due_padding_bytes() > 0 {
+                pair.sender.send_padding(vec![0; 16 << 10].into());
+                (0..round_tick_count).for_each(|_| pair.sender.handle_tick().unwrap());
+            }
+        }
+        assert_eq!(pair.received.len(), expected_kib << 10);
+    }
+}

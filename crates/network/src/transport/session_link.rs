@@ -18,7 +18,9 @@ use tracing::Span;
 use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::{Link, MIN_ACCEPT_INTERVAL, isolate_wakeups};
 use super::directory::{LinkRole, PeerLink};
-use super::framing::{FrameDecoder, FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
+use super::framing::{
+    FrameDecoder, FrameReader, PADDING, READ_BUDGET_BYTES, create_writer, write_frame,
+};
 use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::{OpenQueue, WriterStep};
 use super::{Channel, FrameHandler};
@@ -30,6 +32,8 @@ use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_BYTES: usize = 20;
+/// A window of twice this carries the busiest lane at any intercontinental round trip.
+const MAX_WARM_UP_BYTES: usize = 2 << 20;
 
 /// What the task of a link shares with the endpoint.
 pub(super) struct SharedSession {
@@ -91,6 +95,14 @@ impl<H: FrameHandler> Link<H> {
         };
         let mut session = Session::new(options, self.transport.get_counters(channel).clone());
         session.set_round_trip(round_trip);
+        if channel == Channel::Lane {
+            // The part of the uplink that one peer gets in a round trip.
+            let validator_count = self.transport.get_table().committee.get_size();
+            let duration =
+                self.transport.get_uplink().compute_duration(validator_count * MAX_WARM_UP_BYTES);
+            let fraction = round_trip.div_duration_f64(duration).min(1.0);
+            session.enable_warm_up((fraction * MAX_WARM_UP_BYTES as f64) as usize);
+        }
         let state = State {
             session,
             sealer,
@@ -190,7 +202,12 @@ impl<H: FrameHandler> Link<H> {
             session.has_capacity().then(|| session.get_max_chunk_bytes())
         };
         loop {
-            if queue.wait_for_step().await == WriterStep::ReportRecovery {
+            let step = tokio::select! {
+                biased;
+                step = queue.wait_for_step() => step,
+                result = self.send_padding(shared) => return result,
+            };
+            if step == WriterStep::ReportRecovery {
                 self.report_event(H::handle_connected);
                 continue;
             }
@@ -234,6 +251,16 @@ impl<H: FrameHandler> Link<H> {
             self.send_datagrams(shared, &mut datagrams).await;
             self.transport.0.endpoint.return_send_buffer(datagrams);
             self.handler.record_send_delay(self.channel, queued_at.elapsed());
+        }
+    }
+
+    /// Poll it only between frames. It never returns without an error.
+    async fn send_padding(&self, shared: &SharedSession) -> io::Result<Infallible> {
+        loop {
+            shared.wait_for(|it| (it.session.get_due_padding_bytes() > 0).then_some(())).await?;
+            let request = TurnRequest::new(TrafficClass::Read, add_tcp_headers(PADDING.len()));
+            self.transport.get_uplink().wait_for_turn(request).await;
+            shared.state.lock().session.send_padding(Bytes::from_static(&PADDING));
         }
     }
 
@@ -335,6 +362,7 @@ impl SharedSession {
         }
         if (state.error.is_some()
             || state.session.has_output()
+            || state.session.get_due_padding_bytes() > 0
             || state.session.has_capacity() != had_capacity)
             && let Some(waker) = state.waker.take()
         {
