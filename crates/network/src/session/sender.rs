@@ -33,8 +33,8 @@ const FALSE_BLOCKAGE_PROBABILITY: f64 = 1e-5;
 const BASE_DATAGRAM_BYTES: usize = BASE_SYMBOL_BYTES + SYMBOL_OVERHEAD_BYTES;
 const MAX_DATAGRAM_BYTES: usize = MAX_SYMBOL_BYTES + SYMBOL_OVERHEAD_BYTES;
 const JUMBO_FRAME_MTU: usize = 9000;
-/// With one copy, a single loss would leave the link at a smaller length. That costs little above
-/// [`JUMBO_FRAME_MTU`], where one copy is sent.
+/// With one copy, a single loss would leave the link at a smaller length. That costs little up to
+/// [`ETHERNET_MTU`] and above [`JUMBO_FRAME_MTU`], where one copy is sent.
 const PROBE_COPY_COUNT: usize = 2;
 const PROBE_INTERVAL_TICK_COUNT: u64 = 10;
 /// The interval doubles after each unconfirmed round of probes but the first, up to 32 s. At the shortest
@@ -224,7 +224,8 @@ impl Sender {
         lengths.dedup();
         for datagram_bytes in lengths {
             let padding = vec![0; datagram_bytes - SYMBOL_OVERHEAD_BYTES];
-            let copy_count = if datagram_bytes > JUMBO_FRAME_MTU { 1 } else { PROBE_COPY_COUNT };
+            let is_jumbo = (ETHERNET_MTU..JUMBO_FRAME_MTU).contains(&datagram_bytes);
+            let copy_count = if is_jumbo { PROBE_COPY_COUNT } else { 1 };
             (0..copy_count).for_each(|_| self.pending_datagrams.append_packet(header, &[&padding]));
         }
     }
