@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use arbitrary::Arbitrary;
-use kiravale_ledger::{Ledger, LedgerScanner, RangeHeader};
+use kiravale_ledger::{Ledger, LedgerSource, RangeHeader};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Entry, Position, Request};
 
@@ -14,6 +14,7 @@ use crate::mutation::{IntegerEdit, generate_programs, parse_program};
 use crate::samples::{self, CONSORTIUM};
 
 const CHECKSUM_BYTES: usize = 4;
+const MANIFEST_SLOT_BYTES: usize = 20_480;
 const STORED_BLOCK_COUNT: usize = 14;
 
 /// Edits the files of a ledger, then opens, reads, checks and extends it, and starts a core on it.
@@ -64,7 +65,16 @@ impl Target for LedgerFileTarget {
         let set_maximum = |index, offset| [[index, offset, 0].as_slice(), &[0xff; 8]].concat();
         let file_indexes = 0..self.0.len() as u8;
         let extremes = file_indexes.flat_map(|index| [0, 8, 40].map(|at| set_maximum(index, at)));
-        extremes.chain(generate_programs(200, 14)).collect()
+        let manifest_index =
+            self.0.iter().position(|file| file.path == Path::new("manifest")).unwrap() as u8;
+        // The lengths and offsets at the start of each slot and of the statement.
+        let manifest_offsets = [0, 4, 20_480, 20_484, 40_962, 41_002, 41_011].map(u16::to_le_bytes);
+        let set_integer =
+            |offset: [u8; 2]| [&[manifest_index][..], &offset, &[0xb0; 4], &[0xff; 4]].concat();
+        extremes
+            .chain(manifest_offsets.map(set_integer))
+            .chain(generate_programs(200, 14))
+            .collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
@@ -78,8 +88,9 @@ impl Target for LedgerFileTarget {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, file.bytes).unwrap();
         }
-        if let Ok(scanner) = LedgerScanner::open(directory.path(), CONSORTIUM.committee.clone()) {
-            scanner.map_while(Result::ok).for_each(drop);
+        if let Ok(source) = LedgerSource::open(directory.path(), CONSORTIUM.committee.clone()) {
+            let scanners = [source.scan_blocks(), source.accept_torn_writes().scan_blocks()];
+            scanners.into_iter().flatten().flatten().for_each(drop);
         }
         if let Ok(mut ledger) = samples::open_ledger(directory.path()) {
             read_ledger(&ledger);
@@ -134,11 +145,29 @@ impl StoredFile {
         };
         let end = self.bytes.len().min(offset + width);
         edit.apply_to(&mut self.bytes[offset..end]);
+        if self.path == Path::new("manifest") {
+            return repair_manifest_checksums(&mut self.bytes);
+        }
         let Some(record_bytes) = self.record_bytes else { return };
         let index = offset / record_bytes;
         if let Some(record) = self.bytes.chunks_exact_mut(record_bytes).nth(index) {
             repair_checksum(record, index);
         }
+    }
+}
+
+fn repair_manifest_checksums(bytes: &mut [u8]) {
+    let Some((slots, statement)) = bytes.split_at_mut_checked(2 * MANIFEST_SLOT_BYTES) else {
+        return;
+    };
+    for (index, slot) in slots.chunks_mut(MANIFEST_SLOT_BYTES).enumerate() {
+        let length = u32::from_le_bytes(*slot.first_chunk().unwrap()) as usize;
+        if let Some(record) = slot.get_mut(..4 + length + CHECKSUM_BYTES).filter(|_| length > 0) {
+            repair_checksum(record, index);
+        }
+    }
+    if statement.len() > CHECKSUM_BYTES {
+        repair_checksum(statement, 0);
     }
 }
 
