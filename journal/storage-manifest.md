@@ -34,12 +34,17 @@ An editor who truncates the ledger and writes a matching statement makes a valid
 
 | State | Written | An offline reader |
 |---|---|---|
-| Closed | At a clean stop, and at the end of a backup or restore | Requires exactly the stated end |
+| Closed | At a clean stop, and at the end of a backup | Requires exactly the stated end |
+| Closed prefix | By a restore, and by a backup whose source gave a warning | The same, with a warning |
 | Open | By a start from Closed, before the first append | With a live writer, waits until a head covers the stored blocks. Without one, exits with 6 |
 | Unconfirmed | By any other start, until a quorum has confirmed the head | Exits with 6 |
 
 Two states are not enough. A validator that starts after a power loss, and is stopped before it has recovered its last commits, would close a ledger that lacks them.
 Replaying the vote log does not suffice either, because it may hold only the vote for a block that a peer has certified. A linearizable head covers every certificate that exists.
+
+A model-made test found two holes in the first version. It confirmed a new ledger at height 0 unless the vote log showed a start, which a lost or
+newly initialized log does not (K472). A new ledger now needs a linearizable head or a live commit. It also closed every finished copy, so an accepted prefix passed as complete
+afterwards (K473). A copy now inherits the doubt of its source.
 
 The writer holds an `flock` on each manifest that it writes. The data directory's lock would not do: a validator holds it during its recovery, while the manifest is still that of the crash.
 
@@ -75,3 +80,10 @@ after each of its segments, and later checks end there. Those anchors stay in me
 
 **Incremental backups** verified the whole backup, so one new record took half as long as a full run. A run now verifies only its own blocks if the length and change time
 of every file are those after the last complete run. That takes one `stat` per segment. It misses only damage that changes no metadata, which `audit verify` finds.
+
+| One new record, three runs each | 0.3.0, release build | Now, dev build |
+|---|---|---|
+| Under 1 MB | 0.04 s | 0.04 to 0.08 s |
+| 540 MB, whose full backup takes 1.3 to 1.7 s | 0.59 to 0.67 s | 0.10 to 0.25 s |
+
+The runs were not alternated, and shared a busy machine. Opening the backup still replays its blocks since the last checkpoint.

@@ -546,6 +546,46 @@ fn released_backups_restore_with_a_warning_unless_they_state_their_end() {
 }
 
 #[test]
+fn readers_warn_of_a_restored_ledger_and_of_a_backup_whose_source_had_a_warning() -> Result<()> {
+    let workspace = create_stopped_cluster();
+    let read_warning = |path| workspace.run_command_with_code(&format!("{VERIFY} {path}"), 0);
+    assert_contains(&read_warning("backup"), "the end of its source was unknown");
+    fs::remove_file(workspace.get_path("cluster/validator-2/config.toml"))?;
+    workspace.run_failing_command("backup --data-directory cluster/validator-2 --output backup");
+    assert_contains(&read_warning("backup"), "the end of its source was unknown");
+    workspace.run_command(RESTORE);
+    assert_contains(&read_warning("cluster/validator-3"), "it was restored");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_command_accepts_the_new_ledger_of_a_validator_that_has_lost_its_disk() -> Result<()> {
+    let cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    cluster.processes.kill_validators(&VALIDATORS).await?;
+    for name in [DataDirectory::LEDGER_DIRECTORY, DataDirectory::VOTE_LOG_DIRECTORY] {
+        fs::remove_dir_all(cluster.get_path(AFFECTED, name))?;
+    }
+    // The vote log of a repeated `init` is intact, and shows no start.
+    fs::rename(cluster.get_path(VALIDATORS[1], ""), cluster.workspace.get_path("old"))?;
+    cluster.workspace.run_command(
+        "init --data-directory cluster/validator-1 --genesis cluster/genesis.json --key old/validator.key --config old/config.toml",
+    );
+    for validator in [AFFECTED, VALIDATORS[1]] {
+        cluster.processes.start_validator(validator)?;
+        cluster.wait_for_log_line(validator, "validator started", 1).await;
+        cluster.processes.stop_all().await?;
+        let directory = format!("cluster/validator-{validator}");
+        assert_readers_refuse(
+            &cluster.workspace,
+            &directory,
+            UNKNOWN_END_CODE,
+            "no quorum has confirmed",
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn tail_copy_shows_the_end_of_a_truncated_backup_of_format_3() -> Result<()> {
     let workspace = Workspace::new();
     extract_fixture(&workspace, THIRD_RELEASE, &["cluster", "backup"]);
@@ -584,6 +624,11 @@ fn a_data_directory_of_format_3_with_an_empty_head_file_is_refused() {
 #[tokio::test]
 async fn no_command_accepts_a_killed_validators_ledger_until_a_quorum_confirms_it() -> Result<()> {
     let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    // This also waits for the manifest to record the new ledger's confirmation.
+    assert_eq!(
+        cluster.workspace.run_command_with_code(&format!("{VERIFY} cluster/validator-3"), 0),
+        ""
+    );
     cluster.processes.kill_validators(&VALIDATORS).await?;
     let backup = format!("{BACKUP} backup");
     let assert_refusal = |workspace: &Workspace, cause| {
@@ -597,6 +642,9 @@ async fn no_command_accepts_a_killed_validators_ledger_until_a_quorum_confirms_i
         );
         let arguments = format!("{BACKUP} prefix --accept-prefix");
         assert_contains(&workspace.run_command_with_code(&arguments, 0), cause);
+        assert_readers_refuse(workspace, "prefix", UNKNOWN_END_CODE, "is incomplete");
+        workspace.run_command("restore --accept-prefix --backup prefix --data-directory new --key cluster/validator-3/validator.key");
+        assert_readers_refuse(workspace, "new", UNKNOWN_END_CODE, "Start its validator");
     };
     assert_refusal(&cluster.workspace, "it was not closed");
     cluster.processes.start_validator(AFFECTED)?;

@@ -28,6 +28,7 @@ pub struct Ledger {
     pub(super) builder: BlockBuilder,
     pub(super) lost_positions: Option<Range<Position>>,
     pub(super) is_new: bool,
+    confirms_next_commit: bool,
     pub(super) appender: Arc<Appender>,
     pub(super) staged: Option<StagedBlocks>,
 }
@@ -79,6 +80,17 @@ impl Ledger {
     pub fn close(self) -> io::Result<()> {
         self.appender.wait_for_checkpoint();
         self.shared.sync_final_head()
+    }
+
+    /// Like [`Ledger::close`], for a copy. With `is_prefix`, readers learn that the original may have had more.
+    pub fn close_copy(self, is_prefix: bool) -> io::Result<()> {
+        self.shared.sync_lock.lock().is_prefix = is_prefix;
+        self.close()
+    }
+
+    /// Makes the next commit, but no import, call [`LedgerSyncer::confirm_height`] with its height.
+    pub fn confirm_next_commit(&mut self) {
+        self.confirms_next_commit = true;
     }
 
     /// Returns the certificate of the last block, or `None` at height 0.
@@ -140,6 +152,9 @@ impl Ledger {
         let blocks = self.builder.commit_unindexed(&head.header);
         let blocks = blocks.map_err(|error| io::Error::new(io::ErrorKind::NotFound, error))?;
         self.drop_committed_staging();
+        if std::mem::take(&mut self.confirms_next_commit) {
+            self.get_syncer().confirm_height(head.header.height);
+        }
         Ok((!blocks.is_empty()).then(|| self.prepare_append(blocks, head.clone())))
     }
 
@@ -218,6 +233,7 @@ impl Ledger {
             builder,
             lost_positions: None,
             is_new: false,
+            confirms_next_commit: false,
             staged: None,
         }
     }
@@ -265,8 +281,8 @@ impl LedgerSyncer {
         self.0.sync_head()
     }
 
-    /// Records that no earlier writer of the directory has committed a block above `height`. Until a
-    /// synced head reaches such a height, offline readers take the ledger for incomplete.
+    /// Records that no earlier writer of the directory has committed a block above `height`. Until the
+    /// head reaches such a height, offline readers take the ledger for incomplete.
     pub fn confirm_height(&self, height: Height) {
         self.0.manifest.confirmed_height.lock().get_or_insert(height);
     }

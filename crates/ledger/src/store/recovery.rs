@@ -128,6 +128,8 @@ pub fn recover_ledger(
                 if ledger.lost_positions.is_none() && recovery.is_last_commit(end_offset) {
                     ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
                 }
+                ledger.shared.sync_lock.lock().is_prefix = recovery.options.is_copy
+                    && recovery.manifest.get_state() == Some(LedgerState::ClosedPrefix);
                 return finish_recovery(
                     ledger,
                     &recovery.manifest,
@@ -158,7 +160,7 @@ impl Recovery<'_> {
     fn is_last_commit(&self, end_offset: u64) -> bool {
         match self.manifest.get_state() {
             Some(LedgerState::Closed) => self.manifest.get_durable_bytes() == Some(end_offset),
-            Some(LedgerState::Open) => self.options.is_copy,
+            Some(LedgerState::Open | LedgerState::ClosedPrefix) => self.options.is_copy,
             Some(LedgerState::Unconfirmed) | None => false,
         }
     }

@@ -68,6 +68,8 @@ pub struct SyncState {
     pub statement: Option<Statement>,
     /// Whether no commit can follow `head`.
     pub is_final: bool,
+    /// See [`crate::Ledger::close_copy`].
+    pub is_prefix: bool,
 }
 
 impl SyncState {

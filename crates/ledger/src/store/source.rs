@@ -43,6 +43,8 @@ pub enum LedgerEnd {
     Closed,
     /// It does: the writer runs, and the last certificate covers every block that was stored.
     Running,
+    /// It is a closed copy, such as a restored ledger, whose original may have had more blocks.
+    Prefix,
     /// The writer was killed or lost power, or this is a snapshot.
     Interrupted,
     /// The last writer had not recovered the commits of an earlier one, or not finished a first copy.
@@ -154,6 +156,11 @@ impl LedgerSource {
             }
             Some((LedgerState::Closed, length)) if is_covered && certified_bytes <= length => {
                 LedgerEnd::Closed
+            }
+            Some((LedgerState::ClosedPrefix, length))
+                if is_covered && certified_bytes <= length =>
+            {
+                LedgerEnd::Prefix
             }
             Some(_) => LedgerEnd::Exceeded,
         };

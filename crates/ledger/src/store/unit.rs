@@ -3,6 +3,8 @@
 //!
 //! Where certificates are lost, the first unit reads on to the next one, and thereby proves a header
 //! after each segment on its way. Later units end at those *anchors*, so each segment verifies alone.
+//! There is at most one per segment. It states a fact about certified history, so it never expires, and
+//! no repair stores it.
 
 use std::io;
 use std::ops::Range;

@@ -159,7 +159,10 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         )
     };
     let gaps = verify_backup()?;
-    ledger.get_syncer().confirm_height(header.height);
+    // Otherwise the readers of a new backup must accept a prefix too.
+    if source.is_usable() {
+        ledger.get_syncer().confirm_height(header.height);
+    }
     if !gaps.is_empty() {
         tracing::warn!(
             gap_count = gaps.len(),
@@ -179,7 +182,9 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
             );
         }
     }
-    ledger.close().with_context(|| format!("cannot close {ledger_path:?}"))?;
+    ledger
+        .close_copy(!report.warnings.is_empty())
+        .with_context(|| format!("cannot close {ledger_path:?}"))?;
     (Disk::default().replace_file(&verified_path, &hash_file_metadata(&ledger_path)?.0))
         .with_context(|| format!("cannot write {verified_path:?}"))?;
     Ok(report)
@@ -286,8 +291,10 @@ pub fn restore_backup(
             ledger.adopt_committee(committee.clone())?;
             let report = copy_ledger(&source, &source_ledger, &mut ledger, handle_progress)?;
             let role = ledger.get_chain_state().registry.get_role(&own_key.get_public_key());
-            ledger.get_syncer().confirm_height(report.header.height);
-            ledger.close()?;
+            if source.is_usable() {
+                ledger.get_syncer().confirm_height(report.header.height);
+            }
+            ledger.close_copy(true)?;
             Ok((report, role))
         })?;
     // That of another member, or from before the last rotation, does not authenticate this key.

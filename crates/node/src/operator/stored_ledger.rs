@@ -68,6 +68,10 @@ impl StoredLedger {
             LedgerEnd::EarlierFormat => {
                 (Some("the release that wrote it did not record its end"), true)
             }
+            LedgerEnd::Prefix if is_backup => (Some("the end of its source was unknown"), false),
+            LedgerEnd::Prefix => {
+                (Some("it was restored, and has only the entries of its backup"), false)
+            }
             LedgerEnd::Interrupted if is_backup => (Some("its last run has not completed"), true),
             LedgerEnd::Interrupted => (
                 Some("it was not closed, as after a kill or a power loss, or in a snapshot"),
@@ -83,7 +87,7 @@ impl StoredLedger {
                 has_earlier_format && has_length && !is_finished,
             ),
         };
-        let may_be_torn = unknown_end_cause.is_some() || accepts_prefix;
+        let may_be_torn = unknown_end_cause.is_some() && end != LedgerEnd::Prefix || accepts_prefix;
         Ok(Self {
             source: if may_be_torn { source.accept_torn_writes() } else { source },
             path: path.to_owned(),
@@ -100,6 +104,15 @@ impl StoredLedger {
             true => Ok(()),
             false => self.check_end(&TornWrites::default()).map(drop),
         }
+    }
+
+    /// Returns whether its end needs no `accepts_prefix`, though maybe a warning.
+    pub(super) fn is_usable(&self) -> bool {
+        self.unknown_end_cause.is_none()
+            || self.is_usable_backup
+            || self.source.get_end() == LedgerEnd::Prefix
+            // A refusal would leave no way to read the data directory of a stopped, earlier release.
+            || !self.is_backup && self.source.get_end() == LedgerEnd::EarlierFormat
     }
 
     /// Returns the warnings for a command whose scan has passed `torn_writes`. It fails with
@@ -134,12 +147,8 @@ impl StoredLedger {
                 torn_writes.omitted_entry_count
             ));
         }
-        // A refusal would leave no way to read the data directory of a stopped, earlier release.
-        let is_end_accepted = self.unknown_end_cause.is_none()
-            || self.accepts_prefix
-            || self.is_usable_backup
-            || !self.is_backup && self.source.get_end() == LedgerEnd::EarlierFormat;
-        let is_accepted = is_end_accepted && (findings.is_empty() || accepts_torn_writes);
+        let is_accepted = (self.accepts_prefix || self.is_usable())
+            && (findings.is_empty() || accepts_torn_writes);
         if let Some(cause) = self.unknown_end_cause {
             findings.insert(0, format!("{path:?} may lack certified entries: {cause}"));
         }

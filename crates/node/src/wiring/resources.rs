@@ -51,14 +51,13 @@ pub(super) fn open_ledger(
             }
             None => options,
         };
-        let ledger = Ledger::open(&path, committee, options)?;
+        let mut ledger = Ledger::open(&path, committee, options)?;
         committee = ledger.get_committee().clone();
         if ledger.is_new() && has_earlier_start(disk, &directory.path, &committee)? {
             monitor.damage_reporter.log.record_file(&path);
         } else if ledger.is_new() {
-            let syncer = ledger.get_syncer();
-            syncer.confirm_height(kiravale_types::Height(0));
-            syncer.sync()?;
+            // No log is replayed, so a commit comes from a live quorum, often before a linearizable read.
+            ledger.confirm_next_commit();
         }
         // Opening may find the seal of a later set, which rotates the key.
         if directory.find_rotated_key(&committee, &keys.secret).is_none() {

@@ -63,6 +63,8 @@ pub enum LedgerState {
     Open,
     /// It ends exactly at the stated head.
     Closed,
+    /// It is a closed copy, whose original may have had more blocks.
+    ClosedPrefix,
 }
 
 impl Manifest {
@@ -115,8 +117,11 @@ impl Manifest {
     /// Nothing follows the end of a closed ledger. If the stream has more, at `stored_bytes`, the
     /// statement may be an older copy, so any of those bytes may have been synced.
     pub fn remove_exceeded_end(&mut self, stored_bytes: u64) {
-        if let Some(Statement { state: state @ LedgerState::Closed, durable_bytes, .. }) =
-            &mut self.statement
+        if let Some(Statement {
+            state: state @ (LedgerState::Closed | LedgerState::ClosedPrefix),
+            durable_bytes,
+            ..
+        }) = &mut self.statement
             && *durable_bytes < Some(stored_bytes)
         {
             (*state, *durable_bytes) = (LedgerState::Unconfirmed, None);

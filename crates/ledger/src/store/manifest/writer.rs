@@ -122,7 +122,7 @@ impl Shared {
     pub fn update_manifest(&self, synced: &mut SyncState) -> io::Result<()> {
         let end_offset = synced.get_end_offset();
         let statement = Statement {
-            state: self.compute_state(synced, synced.head.as_ref()),
+            state: self.compute_state(synced),
             // It covers the retained bytes, so that every recovery retains them.
             durable_bytes: Some(end_offset.max(self.segment_writer.get_retained_end())),
             head: synced.head.clone(),
@@ -142,7 +142,7 @@ impl Shared {
         self.restore_manifest_with(&self.sync_lock.lock(), has_content)
     }
 
-    /// Rewrites the manifest if another program has changed it, and syncs if the head has reached the
+    /// Rewrites the manifest if another program has changed it, or if the head has reached the
     /// confirmed height or the end of the retained bytes. Offline readers wait for that.
     pub fn watch_manifest(&self) -> io::Result<()> {
         let Some(synced) = self.sync_lock.try_lock() else { return Ok(()) };
@@ -150,13 +150,16 @@ impl Shared {
         if let Some(path) = self.restore_manifest_with(&synced, has_cached_content)? {
             self.record_restored_file(&path);
         }
-        let head = self.state.read().head.clone();
-        let state = self.compute_state(&synced, head.as_ref());
+        let state = self.compute_state(&synced);
         let has_overwritten_retained_bytes = self.count_retained_bytes() == 0
             && synced.get_end_offset() < self.segment_writer.get_retained_end();
         let has_state_changed = synced.statement.as_ref().is_some_and(|it| it.state != state);
         drop(synced);
-        if has_state_changed || has_overwritten_retained_bytes { self.sync_head() } else { Ok(()) }
+        match (has_overwritten_retained_bytes, has_state_changed) {
+            (true, _) => self.sync_head(),
+            (false, true) => self.run_sync(|synced| self.update_manifest(synced)),
+            (false, false) => Ok(()),
+        }
     }
 
     fn restore_manifest_with(
@@ -172,15 +175,17 @@ impl Shared {
         Ok(Some(self.manifest.path.clone()))
     }
 
-    /// Returns the state of the ledger once `head` is durable.
-    fn compute_state(&self, synced: &SyncState, head: Option<&StoredHead>) -> LedgerState {
-        let (height, end_offset) =
-            head.map_or((Height(0), 0), |it| (it.head.header.height, it.end_offset));
+    /// An open ledger claims no durable end, so its confirmed height need not be synced.
+    fn compute_state(&self, synced: &SyncState) -> LedgerState {
+        let head = self.state.read().head.clone().filter(|_| !synced.is_final);
+        let height =
+            head.as_ref().or(synced.head.as_ref()).map_or(Height(0), |it| it.head.header.height);
         let is_confirmed = self.manifest.confirmed_height.lock().is_some_and(|it| it <= height)
-            && end_offset >= self.segment_writer.get_retained_end();
+            && synced.get_end_offset() >= self.segment_writer.get_retained_end();
         match (is_confirmed, synced.is_final) {
             (false, _) => LedgerState::Unconfirmed,
             (true, false) => LedgerState::Open,
+            (true, true) if synced.is_prefix => LedgerState::ClosedPrefix,
             (true, true) => LedgerState::Closed,
         }
     }
