@@ -51,6 +51,8 @@ const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
 const REPLACEMENT_DELAY: Duration = Duration::from_secs(2);
 /// A shorter read of a bulk connection is taken for keepalives or requests.
 const MIN_DOWNLOAD_READ_BYTES: usize = 1 << 10;
+/// How long a closed link keeps its connection: two intercontinental round trips.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// One channel of one link.
 pub(super) struct Link<H> {
@@ -97,12 +99,27 @@ impl<H: FrameHandler> Link<H> {
                     || role.is_dialer != is_dialer
                     || is_dialer && role.address != address
             };
+            let end = async {
+                let is_closed = roles.wait_for(is_outdated).await.is_ok_and(|role| role.is_closed);
+                if is_closed && self.channel != Channel::Bulk {
+                    self.finish_sending().await;
+                }
+            };
             tokio::select! {
                 biased;
-                () = isolate_wakeups(async { drop(roles.wait_for(is_outdated).await) }) => {}
+                () = isolate_wakeups(end) => {}
                 () = self.run_dialer(&address), if is_dialer => {}
                 () = self.run_acceptor(&connections), if !is_dialer => {}
             }
+        }
+    }
+
+    /// Lets the frames in flight on a closed link arrive. A distant validator whose key has just been
+    /// retired needs them to commit the seal. No new frame is queued or delivered meanwhile.
+    async fn finish_sending(&self) {
+        let deadline = Instant::now() + LINGER_TIMEOUT;
+        while self.peer.get_queue(self.channel).is_connected() && Instant::now() < deadline {
+            sleep(TICK_INTERVAL).await;
         }
     }
 
@@ -144,7 +161,7 @@ impl<H: FrameHandler> Link<H> {
         let mut delay = MIN_RECONNECT_DELAY;
         let mut has_logged_refusal = false;
         let mut dialer = Dialer::default();
-        loop {
+        while !self.peer.role.borrow().is_closed {
             let start_time = Instant::now();
             match self.open_connection(&mut dialer).await {
                 Ok(stream) => {

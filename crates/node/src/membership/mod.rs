@@ -87,7 +87,8 @@ impl SetWatcher {
             ));
             sleep(STATUS_CHECK_INTERVAL).await;
         }
-        if changes.len() == 1 {
+        // A retired key has no link over which the data could arrive.
+        if changes.len() == 1 && newest.find_validator(&key).is_some() {
             let is_voting = self.core.get_status().phase == Phase::Voting;
             sleep(if is_voting { SEAL_FETCH_TIMEOUT } else { FIRST_RANGE_TIMEOUT }).await;
         }
