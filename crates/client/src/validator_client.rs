@@ -9,7 +9,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::{self, ledger_client::LedgerClient};
-use kiravale_proto::{FLOW_CONTROL_HEADER, PayloadFilter, VALIDATOR_SET_HEADER};
+use kiravale_proto::{
+    FLOW_CONTROL_HEADER, PayloadFilter, SET_CHANGES_HEADER, VALIDATOR_SET_HEADER,
+};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::receipt::SearchQuery;
@@ -292,7 +294,9 @@ impl ValidatorClient {
         let (start_position, recent_head) = (start.map(|it| it.0), verifier.encode_recent_head());
         let message =
             v1::FollowRequest { start_position, recent_head, filter: Some(filter.into()) };
-        let responses = self.call(|mut stub| async move { stub.follow(message).await }).await?;
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert(SET_CHANGES_HEADER, 1.into());
+        let responses = self.call(|mut stub| async move { stub.follow(request).await }).await?;
         Ok(FollowCall { verifier, responses, started_at: Instant::now() })
     }
 
@@ -308,6 +312,7 @@ impl ValidatorClient {
         let client = self.clone();
         let mut requests = tonic::Request::new(requests);
         requests.metadata_mut().insert(FLOW_CONTROL_HEADER, 1.into());
+        requests.metadata_mut().insert(SET_CHANGES_HEADER, 1.into());
         let opening = async move {
             let call = client.call(|mut stub| async move { stub.submit_stream(requests).await });
             let responses = call.await?;

@@ -185,6 +185,18 @@ async fn received_frames_of_a_retired_key_are_discarded_and_it_cannot_reconnect(
     assert!(cluster.dial_second(key, &hello).await.is_err());
 }
 
+#[tokio::test]
+async fn frames_queued_for_a_key_arrive_after_its_retirement() {
+    let cluster = Cluster::new(4);
+    let (mut first, second) = (cluster.start_node(FIRST), cluster.start_node(SECOND));
+    wait_until(|| second.transport.is_connected(FIRST, Channel::Control)).await;
+    let (next_set, _) = rotate_keys(&cluster.consortium, &[0]);
+    let frame = bytes::Bytes::from(vec![7; Channel::Control.get_max_frame_bytes() / 2]);
+    second.transport.send(FIRST, Channel::Control, frame.clone());
+    second.transport.update_membership(build_membership(&next_set, 1));
+    assert_eq!(first.receive_frames(SECOND, Channel::Control).await, [frame]);
+}
+
 /// Each validator changes its set at another time, and broadcasts at once.
 #[tokio::test]
 async fn rotations_of_any_keys_lose_no_frame_of_the_next_set() {

@@ -23,6 +23,9 @@ pub const FILE_DESCRIPTOR_SET: &[u8] = tonic::include_file_descriptor_set!("desc
 /// The response metadata that holds the number of the newest validator set, unless that is 0.
 pub const VALIDATOR_SET_HEADER: &str = "kiravale-validator-set";
 
+/// The call metadata with which a stream asks for `set_changes`, and so outlives its validator set. Its
+/// value is 1.
+pub const SET_CHANGES_HEADER: &str = "kiravale-set-changes";
 /// The call metadata with which a stream of submissions negotiates credit (F1). Its value is 1.
 pub const FLOW_CONTROL_HEADER: &str = "kiravale-flow-control";
 

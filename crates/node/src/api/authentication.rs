@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::poll_immediate;
 use hyper::header::HeaderValue;
 use kiravale_proto::{AccessClaims, TokenError};
-use kiravale_types::{PublicKey, Role, Signature};
+use kiravale_types::{MemberId, PublicKey, Role, Signature};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -29,7 +29,10 @@ const MAX_CACHED_TOKEN_COUNT: usize = 32;
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Caller {
     pub key: PublicKey,
+    /// An index in it is out of date after a set change, which the call may outlive.
     pub role: Role,
+    /// `None` for an auditor, and for a member that no set has had.
+    pub member: Option<MemberId>,
     /// When its token expires.
     pub deadline: Instant,
 }
@@ -116,7 +119,10 @@ impl Authenticator {
             KeyRefusal::Undecided => AuthenticationError::UndecidedKey(key),
         })?;
         self.verify_signature(claims, signature).await?;
-        Ok(Caller { key, role, deadline })
+        let name = self.handlers.find_member(&key);
+        let member =
+            name.and_then(|it| self.handlers.authority.get_newest_set().find_member_id(&it));
+        Ok(Caller { key, role, member, deadline })
     }
 
     async fn verify_signature(

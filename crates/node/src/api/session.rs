@@ -151,8 +151,7 @@ impl Handlers {
             Role::Candidate => {
                 Some(self.context.get_membership().find_own_member().unwrap_or_default())
             }
-            // The index in the role may be that of an earlier set.
-            _ => self.authority.get_newest_set().find_member_id(&self.find_member(&caller.key)?),
+            _ => caller.member,
         }
     }
 }

@@ -22,7 +22,7 @@ use self::encoder::{ResponseEncoder, encode_status};
 pub(super) use self::encoder::{encode_refusal, encode_rejection};
 pub(super) use self::governance::GovernanceService;
 pub(super) use self::retry::build_retry_status;
-use self::set_changes::attach_set_changes;
+use self::set_changes::{accepts_set_changes, attach_set_changes};
 pub(super) use self::standard_services::{build_standard_router, is_health_path};
 use self::submit_stream::serve_submit_stream;
 use super::Handlers;
@@ -57,6 +57,7 @@ impl Ledger for GrpcService {
         &self,
         call: Request<Streaming<v1::SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStreamStream>> {
+        let accepts_changes = accepts_set_changes(&call);
         let mut session = self.open_session(&call)?;
         if let Some(connection) = call.extensions().get().cloned() {
             session.charge_decisions(connection);
@@ -67,7 +68,9 @@ impl Ledger for GrpcService {
             encoder.enable_path_sharing();
         }
         let responses = serve_submit_stream(session, encoder, call.into_inner());
-        Ok(Response::new(attach_set_changes(&self.0, responses, |it| &mut it.set_changes)))
+        Ok(Response::new(attach_set_changes(&self.0, accepts_changes, responses, |it| {
+            &mut it.set_changes
+        })))
     }
 
     async fn get_outcome(
@@ -162,7 +165,9 @@ impl Ledger for GrpcService {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
         let ranges = ranges.err_into().map_ok(move |range| encoder.encode_range(&range));
-        Ok(Response::new(attach_set_changes(&self.0, ranges, |it| &mut it.set_changes)))
+        Ok(Response::new(attach_set_changes(&self.0, accepts_set_changes(&call), ranges, |it| {
+            &mut it.set_changes
+        })))
     }
 
     async fn submit_evidence(

@@ -29,7 +29,7 @@ use super::body::JsonBody;
 use super::governance::{CertificateParameters, CertificateVersion};
 use super::{HandlersState, HttpError};
 use crate::api::Handlers;
-use crate::api::reads::{ReadCall, ReadResponse, TimelineQuery};
+use crate::api::reads::{ReadCall, ReadError, ReadResponse, TimelineQuery};
 
 const RECENT_HEAD_HEADER: &str = "kiravale-recent-head";
 /// The body of a look-up is a certificate file, which has no field for the signature.
@@ -221,7 +221,17 @@ pub(super) async fn follow_ledger(
         kinds: kinds.unwrap_or_default(),
         clients: clients.map(FromIterator::from_iter),
     };
-    let ranges = handlers.clone().follow_ledger(call, start_position);
+    let membership = handlers.context.membership.clone();
+    let set_number = membership.borrow().committee.get_number();
+    // Only the header names the validator set, so no line may need a later one.
+    let state = (handlers.clone().follow_ledger(call, start_position).boxed(), membership);
+    let ranges = stream::try_unfold(state, move |(mut ranges, membership)| async move {
+        let range = ranges.try_next().await?;
+        if membership.borrow().committee.get_number() != set_number {
+            return Err(ReadError::SetChanged);
+        }
+        Ok(range.map(|range| (range, (ranges, membership))))
+    });
     let mut ranges = ranges.map_ok(move |range| RangeJson::new(&handlers, range, &filter)).boxed();
     let first_range = ranges.next().await.transpose()?;
     let lines = stream::iter(first_range.map(Ok)).chain(ranges).then(async |range| {

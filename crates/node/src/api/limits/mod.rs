@@ -31,7 +31,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use kiravale_types::{PublicKey, Role, ValidatorIndex};
+use kiravale_types::{MemberId, PublicKey, Role};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::time::{Instant, sleep};
@@ -108,7 +108,7 @@ enum OwnerId {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum GroupId {
     Addresses,
-    Member(ValidatorIndex),
+    Member(MemberId),
     Key(PublicKey),
 }
 
@@ -296,12 +296,7 @@ impl Pool {
 
 impl From<Caller> for GroupId {
     fn from(caller: Caller) -> Self {
-        match caller.role {
-            Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
-                Self::Member(member)
-            }
-            Role::Auditor | Role::Candidate => Self::Key(caller.key),
-        }
+        caller.member.map_or(Self::Key(caller.key), Self::Member)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use kiravale_network::socket::MAX_ROUND_TRIP;
+use kiravale_types::ValidatorIndex;
 use tokio::sync::Notify;
 
 use super::connection::CallUsage;
@@ -10,7 +11,13 @@ use super::*;
 fn build_caller(key_number: usize, role: Role) -> Caller {
     let mut key = PublicKey([0; 32]);
     key.0[..size_of::<usize>()].copy_from_slice(&key_number.to_le_bytes());
-    Caller { key, role, deadline: std::time::Instant::now() }
+    let member = match role {
+        Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
+            Some(MemberId(member.0))
+        }
+        Role::Auditor | Role::Candidate => None,
+    };
+    Caller { key, role, member, deadline: std::time::Instant::now() }
 }
 
 fn open_connection(table: &Arc<ConnectionTable>, key_number: usize, role: Role) -> Registration {

@@ -87,6 +87,8 @@ pub(super) struct ReadResponse {
 /// A reason to read later or from another validator.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ReadError {
+    #[error("the validator set has changed; repeat the call")]
+    SetChanged,
     #[error("validator is starting")]
     Starting,
     #[error("validator has lost state, and reports no absence before it has rejoined")]

@@ -51,6 +51,7 @@ pub struct Cluster {
 
 pub struct FakeValidator {
     pub api: Api,
+    pub membership: tokio::sync::watch::Sender<Arc<OwnMembership>>,
     pub behavior: Mutex<LaneBehavior>,
     pub tampering: Arc<Mutex<Option<Tampering>>>,
     /// The calls of `GetLatestHead` so far.
@@ -223,6 +224,14 @@ impl FakeValidator {
         let verification = VerificationPool::new(fixture.committee.clone(), core.clone());
         let worker = verification.clone();
         thread::spawn(move || worker.run_primary_worker());
+        let membership = tokio::sync::watch::Sender::new(
+            OwnMembership::create_receiver(
+                &fixture.committee,
+                &fixture.validator_keys[own_index.as_usize()],
+            )
+            .borrow()
+            .clone(),
+        );
         let api = Api::new(ApiContext {
             clock: Arc::new(crate::common::clock::WallClock::load(
                 directory,
@@ -230,10 +239,7 @@ impl FakeValidator {
                 Duration::ZERO,
             )),
             ledger_id: *fixture.committee.get_ledger_id(),
-            membership: OwnMembership::create_receiver(
-                &fixture.committee,
-                &fixture.validator_keys[own_index.as_usize()],
-            ),
+            membership: membership.subscribe(),
             ledger: ledger.get_reader(),
             core,
             verification,
@@ -248,6 +254,7 @@ impl FakeValidator {
         let behavior = Mutex::new(LaneBehavior::Order);
         Self {
             api,
+            membership,
             behavior,
             tampering: Arc::default(),
             head_query_count: Arc::default(),

@@ -13,7 +13,7 @@ use kiravale_consensus::{Phase, RefusalReason};
 use kiravale_network::tls;
 use kiravale_proto::{AccessClaims, v1};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{CommitCertificate, RequestContent, SecretKey, Timestamp};
+use kiravale_types::{CommitCertificate, Height, RequestContent, SecretKey, Timestamp};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -30,6 +30,7 @@ use tonic_types::StatusExt;
 
 use super::authentication::{build_claims, open_channel, sign_token};
 use super::cluster::{Cluster, wait_for};
+use crate::common::membership::OwnMembership;
 
 const ORIGIN: &str = "https://validator";
 
@@ -145,6 +146,41 @@ async fn batch_keeps_its_order_and_is_streamed_to_a_follower() {
         }
     }
     assert_eq!(followed_requests, requests[..49]);
+}
+
+#[tokio::test]
+async fn a_set_change_ends_each_stream_that_did_not_ask_for_changes() {
+    let cluster = Cluster::start().await;
+    let client = HttpClient::new(&cluster);
+    let mut stub = v1::ledger_client::LedgerClient::with_origin(
+        open_channel(&cluster).await,
+        ORIGIN.parse().unwrap(),
+    );
+    let mut lines = client.send_request(Method::GET, "/v1/follow", String::new()).await;
+    wait_for(lines.frame()).await.unwrap().unwrap();
+    let mut call = client.build_call(v1::FollowRequest::default());
+    call.metadata_mut().insert(kiravale_proto::SET_CHANGES_HEADER, 1.into());
+    let mut continuing = stub.follow(call).await.unwrap().into_inner();
+    let mut ranges =
+        stub.follow(client.build_call(v1::FollowRequest::default())).await.unwrap().into_inner();
+    for stream in [&mut continuing, &mut ranges] {
+        assert!(wait_for(stream.message()).await.unwrap().unwrap().set_changes.is_empty());
+    }
+    let (requests, receiver) = futures::channel::mpsc::unbounded();
+    let mut outcomes = stub.submit_stream(client.build_call(receiver)).await.unwrap().into_inner();
+
+    let committee = cluster.fixture.change_validator_set(Height(9), &[0, 1, 2, 3]).0.committee;
+    let membership = OwnMembership::create_receiver(&committee, &cluster.fixture.validator_keys[0]);
+    cluster.validators[0].membership.send_replace(membership.borrow().clone());
+    let request = cluster.sign_request(1, b"x").as_bytes().clone();
+    requests.unbounded_send(v1::SubmitRequest { request, ..Default::default() }).unwrap();
+
+    assert_eq!(wait_for(outcomes.message()).await.unwrap_err().code(), Code::Unavailable);
+    assert_eq!(wait_for(ranges.message()).await.unwrap_err().code(), Code::Unavailable);
+    let rest = wait_for(lines.collect()).await.unwrap().to_bytes();
+    let last_line: Value = serde_json::from_slice(&rest).unwrap();
+    assert_eq!(last_line["error"], "the validator set has changed; repeat the call");
+    assert_eq!(wait_for(continuing.message()).await.unwrap().unwrap().set_changes.len(), 1);
 }
 
 #[tokio::test]

@@ -47,7 +47,7 @@ pub fn open_session(cluster: &Cluster) -> Session {
     );
     Session::new(
         cluster.validators[0].api.0.clone(),
-        Caller { key, role, deadline: Instant::now() },
+        Caller { key, role, member: Some(kiravale_types::MemberId(0)), deadline: Instant::now() },
     )
 }
 
@@ -306,6 +306,7 @@ async fn outcome_reads_of_one_member_count_against_the_total() {
         let caller = Caller {
             key,
             role: handlers.authority.get_role(&key).unwrap(),
+            member: handlers.find_member(&key).and_then(|it| fixture.committee.find_member_id(&it)),
             deadline: Instant::now(),
         };
         let call = crate::api::reads::ReadCall {
