@@ -234,3 +234,22 @@ fn a_stall_logs_one_line_that_names_the_silent_validators() {
     let index = lines.iter().position(|line| line.contains(cause)).expect(&log);
     assert!(lines[index + 1].contains("the stall has ended"), "{log}");
 }
+
+#[test]
+fn adds_restarts_and_removes_validators() {
+    let directory = tempfile::tempdir().unwrap();
+    let faults = r#"fault = [
+        { at_s = 0.5, kind = "add_validator", target = ["validator:4"], duration_s = 0 },
+        { at_s = 3, kind = "restart", target = ["validator:3"], duration_s = 0 },
+        { at_s = 5, kind = "remove_validator", target = ["validator:4"], duration_s = 0 },
+    ]"#;
+    let workload = format!("{faults}\n{}", WORKLOAD.replace("site = [2, 2]", "site = [2, 3]"));
+    let output = run_workload(directory.path(), &workload, &["--history", "history"]);
+    let report = read_correct_report(directory.path(), &output);
+    assert_eq!(report["catch_ups"][0]["validator"], 3);
+    let history = &read_histories(&directory.path().join("history")).unwrap()[0];
+    let committee = history.set_history.build_committee(&history.genesis).unwrap();
+    assert_eq!(committee.iter_sets().map(|set| set.get_size()).collect::<Vec<_>>(), [4, 5, 4]);
+    let log = fs::read_to_string(directory.path().join("logs/validator-3.log")).unwrap();
+    assert_eq!(log.matches("validator started").count(), 2, "{log}");
+}

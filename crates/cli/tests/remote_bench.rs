@@ -4,10 +4,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use kiravale_cluster::PortReservation;
+use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, PortReservation};
 use kiravale_harness::history::read_histories;
+use kiravale_node::DataDirectory;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal, ValidatorKeys};
+use kiravale_types::key_file::write_key_file;
+use kiravale_types::{SecretKey, ValidatorIndex};
 use serde_json::{Value, json};
 
 /// The time for the validators to reach optimistic mode, on a busy machine.
@@ -122,4 +126,52 @@ fn merges_and_checks_the_results_of_several_machines() {
         &spawn(&format!("{drive} --members 2,3")).wait_with_output().unwrap(),
         "has passed",
     );
+}
+
+#[tokio::test]
+async fn checks_certificates_of_a_later_validator_set() -> anyhow::Result<()> {
+    let temporary_directory = tempfile::tempdir()?;
+    let path = temporary_directory.path();
+    let spawn = |arguments: &str| spawn_command(path, arguments);
+    fs::write(path.join("workload.toml"), WORKLOAD)?;
+    let client_members = (0..12).map(|index| ValidatorIndex(index % 4)).collect();
+    let options = ClusterOptions { client_members, auditor_count: 3, ..ClusterOptions::new(4) };
+    let directory = ClusterDirectory::create(&path.join("cluster"), &options)?;
+    let cluster = LocalCluster::new(directory, Path::new(env!("CARGO_BIN_EXE_kiravale")))?;
+    cluster.start_all()?;
+    cluster.wait_for_mode(ModeKind::Optimistic, Duration::from_secs(60)).await?;
+
+    let key = SecretKey::generate();
+    write_key_file(&path.join("cluster/validator-3").join(DataDirectory::NEXT_KEY_FILE), &key)?;
+    let member = ClusterDirectory::get_member_name(ValidatorIndex(3));
+    let action = GovernanceAction::RotateValidatorKey { member, keys: ValidatorKeys::derive(&key) };
+    let mut entry = GovernanceEntry::Propose(action.clone());
+    for index in 0..3 {
+        let key = cluster.get_directory().read_governance_key(ValidatorIndex(index))?;
+        let position = cluster.create_client(&key)?.submit_governance(&entry).await?.entry.position;
+        if index == 0 {
+            entry = GovernanceEntry::Approve(Proposal::compute_id(position, &action));
+        }
+    }
+    let is_rotated = || cluster.get_consortium().get_set_number() == 1;
+    cluster.wait_for_all_voting(Duration::from_secs(60), |_, _| is_rotated()).await?;
+
+    let start_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + START_DELAY_S;
+    wait_for_success(spawn(&format!(
+        "bench drive workload.toml --cluster-directory cluster --start-time {start_time} \
+         --results-directory results"
+    )));
+    cluster.stop_all().await?;
+    let build_arguments = |index| {
+        format!(
+            "--validator {index} --data-directory cluster/validator-{index} --results-directory results"
+        )
+    };
+    (1..4).for_each(|it| wait_for_success(spawn(&format!("bench scan {}", build_arguments(it)))));
+    let check = format!("bench check workload.toml {} --report report.json", build_arguments(0));
+    let output = spawn(&check).wait_with_output()?;
+    let report: Value = serde_json::from_slice(&fs::read(path.join("report.json"))?)?;
+    assert_eq!(report["violations"], json!([]), "{output:?}");
+    assert_eq!(report["certified_count"], report["offered_count"]);
+    Ok(())
 }

@@ -91,6 +91,7 @@ impl ClusterDirectory {
         for (member, addresses) in genesis.members.iter_mut().zip(&options.addresses) {
             (member.validator.peer_address, member.validator.api_address) = addresses.clone();
         }
+        genesis.members.truncate(options.validator_count.saturating_sub(options.candidate_count));
         genesis.validate()?;
         let manifest = Manifest::new(options)?;
         let path = path.to_owned();
@@ -177,9 +178,9 @@ impl ClusterDirectory {
         self.path.join(GENESIS_FILE_NAME)
     }
 
-    /// Iterates over all validator indexes.
+    /// Iterates over all validator indexes, those of candidates included.
     pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
-        (0..self.genesis.members.len() as u16).map(ValidatorIndex)
+        (0..self.manifest.data_directories.len() as u16).map(ValidatorIndex)
     }
 
     /// Returns the client keys, in the order of [`ClusterOptions::client_members`].
@@ -210,6 +211,17 @@ impl ClusterDirectory {
     /// Reads the private key of `validator` from its data directory.
     pub fn read_validator_key(&self, validator: ValidatorIndex) -> Result<SecretKey> {
         Ok(read_key_file(&self.get_data_directory(validator).join(DataDirectory::KEY_FILE))?)
+    }
+
+    /// Returns the name of the member of `validator`.
+    pub fn get_member_name(validator: ValidatorIndex) -> String {
+        format!("member-{validator}")
+    }
+
+    /// Returns the reserved peer and API addresses of `validator`.
+    pub fn get_addresses(&self, validator: ValidatorIndex) -> [SocketAddr; 2] {
+        let addresses = &self.ports.get_addresses()[PORTS_PER_VALIDATOR * validator.as_usize()..];
+        [addresses[0], addresses[1]]
     }
 
     /// Returns two reserved addresses, for a second process with the key of `validator`.
@@ -297,7 +309,7 @@ fn build_genesis(
     monitor_key: &SecretKey,
 ) -> Genesis {
     let members = validator_keys.iter().enumerate().map(|(index, key)| Member {
-        name: format!("member-{index}"),
+        name: ClusterDirectory::get_member_name(ValidatorIndex(index as u16)),
         governance_key: governance_keys[index].get_public_key(),
         validator: ValidatorDescriptor::derive(key),
         clients: Vec::new(),

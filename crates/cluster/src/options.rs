@@ -15,6 +15,8 @@ pub struct ClusterOptions {
     pub ledger_name: String,
     /// The number of members, each with one validator.
     pub validator_count: usize,
+    /// How many of the last validators are left out of the genesis file, and wait to be added.
+    pub candidate_count: usize,
     /// One element per client: the member that it belongs to.
     pub client_members: Vec<ValidatorIndex>,
     /// The number of auditor keys.
@@ -36,6 +38,7 @@ impl ClusterOptions {
             ledger_name: "local".to_owned(),
             validator_count,
             client_members: (0..=u16::MAX).take(validator_count).map(ValidatorIndex).collect(),
+            candidate_count: 0,
             auditor_count: 1,
             pin_bft_mode: false,
             uplink_mbit_s: NonZeroU32::MAX,

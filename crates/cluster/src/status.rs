@@ -58,12 +58,11 @@ impl LocalCluster {
     }
 
     /// Returns the index, in the newest known set, of the validator at `genesis_index` of the
-    /// genesis, or `None` if its member was removed.
+    /// genesis, or `None` if its member is not in that set.
     pub fn find_current_index(&self, genesis_index: ValidatorIndex) -> Option<ValidatorIndex> {
-        let name = &self.directory.get_genesis().members[genesis_index.as_usize()].name;
         let committee = self.consortium.get_committee();
         let members = committee.get_validators();
-        committee.iter_validators().find(|index| members[index.as_usize()].name == *name)
+        committee.iter_validators().find(|index| members[index.as_usize()].id.0 == genesis_index.0)
     }
 
     /// Asks all validators that are not stopped, paused or removed for their status, concurrently.

@@ -56,6 +56,7 @@ pub enum Trigger {
 #[allow(missing_docs)]
 pub enum FaultKind {
     Crash {},
+    Restart {},
     Pause {},
     PowerLoss {
         #[serde(default)]
@@ -93,6 +94,8 @@ pub enum FaultKind {
         offset_s: Vec<f64>,
     },
     RotateKey {},
+    AddValidator {},
+    RemoveValidator {},
     EmptyDisk {},
     OldDisk {
         backup_age_bytes: u64,

@@ -5,6 +5,7 @@ mod fault;
 mod random_faults;
 mod schedule;
 mod selector;
+mod set_changes;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -100,7 +101,7 @@ pub struct PayloadSize {
 #[derive(Debug, Clone, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Clients {
-    /// The number of clients. Client `i` belongs to member `i % validator_count`.
+    /// The number of clients. Client `i` belongs to member `i % count_permanent_validators()`.
     pub count: usize,
     /// How members are ranked for `member_skew`.
     #[serde(default)]
@@ -255,7 +256,7 @@ impl Workload {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("fault[{index}]"))?;
         }
-        Ok(())
+        self.validate_set_changes()
     }
 }
 

@@ -50,7 +50,7 @@ impl Schedule {
             "the load has {mean_count:.0} requests, expected at most {MAX_REQUEST_COUNT}"
         );
         let clients = &workload.clients;
-        let member_count = workload.topology.get_validator_count();
+        let member_count = workload.count_permanent_validators();
         let ranked_members = rank_members(workload);
         let rank_weights = (1..).zip(&ranked_members).map(|(rank, member)| {
             let has_client = member.as_usize() < clients.count;
@@ -115,7 +115,7 @@ impl Schedule {
 
 /// Returns the members from the most active to the least active.
 pub fn rank_members(workload: &Workload) -> Vec<ValidatorIndex> {
-    let mut members: Vec<_> = workload.topology.iter_validators().collect();
+    let mut members: Vec<_> = workload.iter_permanent_validators().collect();
     if workload.clients.member_order == MemberOrder::Seeded {
         members.shuffle(&mut workload.derive_rng("member order", 0));
     }

@@ -67,7 +67,7 @@ impl TargetContext<'_> {
             origins.iter().map(|&origin| topology.get_round_trip(origin, validator)).sum()
         };
         let Leadership { leader, vrf_order, rotation } = &self.leadership;
-        let all: Vec<_> = topology.iter_validators().collect();
+        let all: Vec<_> = self.workload.iter_permanent_validators().collect();
         let mut candidates = all.clone();
         let count = match selector {
             Selector::Validator(validator) => return Ok(vec![*validator]),

@@ -109,6 +109,8 @@ fn names_the_cause_of_each_error() {
         ("\"crash\"", "\"flap\"\ndown_s = [1, 2]", "flap needs up_s or a trigger"),
         ("\"crash\"", "\"flap\"\ndown_s = [2, 1]", "min 2s above max 1s"),
         ("\"crash\"", "\"stalled_readers\"", "must be clients:K"),
+        ("\"crash\"", "\"add_validator\"", "as target = [\"validator:6\"]"),
+        ("\"crash\"", "\"remove_validator\"", "as target = [\"validator:6\"]"),
         ("count = 70", "count = 70.5", "clients.count"),
         ("count = 70", "count = 0", "clients.count is 0"),
         ("rate = 1000", "rate = -1", "value is -1"),

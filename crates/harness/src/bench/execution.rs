@@ -43,7 +43,7 @@ pub(super) struct LocalRun {
 pub(super) fn assign_client_members(workload: &Workload) -> Vec<ValidatorIndex> {
     let additional_count = workload.faults.iter().map(Fault::get_client_count).sum();
     let additional_members = rank_members(workload).into_iter().cycle().take(additional_count);
-    let members = workload.topology.iter_validators().cycle().take(workload.clients.count);
+    let members = workload.iter_permanent_validators().cycle().take(workload.clients.count);
     members.chain(additional_members).collect()
 }
 
@@ -67,7 +67,9 @@ pub(super) async fn execute_workload(
     cluster.start_all()?;
     let (client, processes) =
         (cluster.create_client(directory.get_monitor_key())?, cluster.clone());
-    let monitor = Monitor::start(&client, move |validator| processes.get_process_id(validator));
+    let monitor = Monitor::start(&client, &workload.topology, move |validator| {
+        processes.get_process_id(validator)
+    });
     cluster.wait_for_all_voting(START_TIMEOUT, |_, _| true).await?;
     eprintln!("connecting {} clients and signing {offered_count} requests", clients.len());
     let load_setup = LoadSetup {
@@ -145,7 +147,7 @@ fn create_participants(
         keys.iter().zip(homes).map(create_participant).collect()
     };
     let directory = environment.get_cluster().get_directory();
-    let auditor_homes = assign_auditor_validators(&workload.topology, workload.auditors.count);
+    let auditor_homes = assign_auditor_validators(workload, workload.auditors.count);
     let read_mbit_s = workload.auditors.read_mbit_s.map(|rate| rate.0);
     (
         create_group(directory.get_client_keys(), assign_client_members(workload), None),
@@ -181,7 +183,8 @@ pub(super) async fn wait_for_convergence(
     byzantine: &BTreeSet<ValidatorIndex>,
 ) -> Option<String> {
     let since = Instant::now();
-    let honest = workload.topology.iter_validators().filter(|it| !byzantine.contains(it));
+    let validators = workload.topology.iter_validators().take(workload.count_final_validators());
+    let honest = validators.filter(|it| !byzantine.contains(it));
     let (mut progress_count, mut progress_time) = (0, since);
     let check_progress = |view: &ClusterView| {
         let entry_count = view.get_entry_count(Duration::ZERO);

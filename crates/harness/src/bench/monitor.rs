@@ -11,6 +11,7 @@ use tokio::time::{MissedTickBehavior, interval_at, timeout};
 
 use super::FlagLog;
 use crate::report::read_cpu_time;
+use crate::workload::Topology;
 
 /// Per validator. The polls are staggered, so a change of epoch is seen much sooner.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -62,14 +63,14 @@ impl Monitor {
     /// validator, if that runs on this machine.
     pub fn start(
         client: &Client,
+        topology: &Topology,
         get_process_id: impl Fn(ValidatorIndex) -> Option<u32> + Clone + Send + 'static,
     ) -> Self {
-        let committee = client.get_consortium().get_committee();
-        let validator_count = committee.get_size();
+        let validator_count = topology.get_validator_count();
         let validators = vec![ValidatorView::default(); validator_count];
         let (sender, view) = watch::channel(ClusterView { validators, ..ClusterView::default() });
         let mut tasks = JoinSet::new();
-        for validator in committee.iter_validators() {
+        for validator in topology.iter_validators() {
             let offset = POLL_INTERVAL.mul_f64(f64::from(validator.0) / validator_count as f64);
             let client = client.select_validator(validator);
             tasks.spawn(poll_validator(get_process_id.clone(), client, offset, sender.clone()));

@@ -83,6 +83,7 @@ pub(super) fn build_cluster_options(workload: &Workload, mode: BenchMode) -> Clu
     ClusterOptions {
         client_members: assign_client_members(workload),
         auditor_count: workload.auditors.count,
+        candidate_count: workload.count_added_validators(),
         pin_bft_mode: mode == BenchMode::Bft,
         uplink_mbit_s: NonZeroU32::new(link_mbit_s).unwrap_or(NonZeroU32::MIN),
         ..ClusterOptions::new(workload.topology.get_validator_count())

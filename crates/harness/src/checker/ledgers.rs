@@ -11,8 +11,8 @@ use super::iter_submissions;
 use super::verdict::{ViolationLog, report_violation};
 use crate::history::{BlockSource, FaultClass, History, LedgerLog};
 
-/// Checks that the honest ledgers are intact, are prefixes of the longest and reach every certified
-/// position. Returns the longest whose blocks are available.
+/// Checks that the honest ledgers are intact, are prefixes of the longest and, unless their member
+/// was removed, reach every certified position. Returns the longest whose blocks are available.
 pub fn check_ledgers<'a>(
     histories: &'a [History],
     committee: &Committee,
@@ -22,7 +22,9 @@ pub fn check_ledgers<'a>(
     let is_honest = |validator| has_honest_ledger(validator, histories, timeline);
     let ledgers = histories.iter().flat_map(|history| &history.ledgers);
     let ledgers: Vec<_> = ledgers.filter(|ledger| is_honest(ledger.validator)).collect();
-    for validator in committee.iter_validators().filter(|&validator| is_honest(validator)) {
+    let final_members: Vec<_> =
+        committee.get_validators().iter().map(|member| ValidatorIndex(member.id.0)).collect();
+    for validator in final_members.iter().copied().filter(|&validator| is_honest(validator)) {
         let is_present = ledgers.iter().any(|ledger| ledger.validator == validator);
         ensure!(
             is_present || timeline.is_faulty_at_end(validator),
@@ -52,6 +54,7 @@ pub fn check_ledgers<'a>(
         }
         if let Some(position) = highest_position.filter(|position| position.0 >= *entry_count)
             && defect.is_none()
+            && final_members.contains(validator)
             && !timeline.is_faulty_at_end(*validator)
         {
             report_violation!(

@@ -42,6 +42,11 @@ impl Injector<'_> {
             | FaultKind::PowerLoss { .. }
             | FaultKind::EmptyDisk {}
             | FaultKind::OldDisk { .. } => return self.hold_stopped(active, backups).await,
+            FaultKind::Restart {} => {
+                environment.stop_validators(&targets).await?;
+                sleep_until(end).await;
+                return Ok(());
+            }
             FaultKind::Pause {} => {
                 return environment.pause_during(&targets, sleep_until(end)).await;
             }
@@ -73,6 +78,8 @@ impl Injector<'_> {
                 }
                 return Ok(());
             }
+            FaultKind::AddValidator {} => return self.add_validator(targets[0]).await,
+            FaultKind::RemoveValidator {} => return self.remove_validator(targets[0]).await,
             FaultKind::EditHistory { .. } => return self.hold_edit(active).await,
             FaultKind::Byzantine(keys) => return self.hold_behavior(active, keys).await,
             FaultKind::Partition { one_way } => {

@@ -13,7 +13,7 @@ mod leadership;
 mod links;
 mod pauses;
 mod recovery;
-mod rotation;
+mod set_changes;
 mod storage;
 mod support;
 mod triggers;
@@ -82,6 +82,8 @@ struct Injector<'a> {
     labels: Mutex<HashMap<String, Vec<ValidatorIndex>>>,
     /// The fraction, from 0 to 1, that some catch-up has reached.
     catch_up_progress: broadcast::Sender<f64>,
+    /// Orders the additions and removals of validators.
+    set_size_lock: tokio::sync::Mutex<()>,
     log: Mutex<FaultLog>,
 }
 
@@ -101,6 +103,7 @@ pub async fn run_faults(setup: FaultSetup<'_>) -> FaultLog {
         faulty: Mutex::default(),
         labels: Mutex::default(),
         catch_up_progress: broadcast::Sender::new(PROGRESS_QUEUE_LENGTH),
+        set_size_lock: tokio::sync::Mutex::default(),
         log: Mutex::default(),
     };
     let run_fault = async |(index, fault): (usize, &Fault)| {

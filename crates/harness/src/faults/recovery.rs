@@ -44,6 +44,7 @@ impl Injector<'_> {
             (_, Some(backups)) => Some(backups[&validator].1),
             (
                 FaultKind::Crash {}
+                | FaultKind::Restart {}
                 | FaultKind::Pause {}
                 | FaultKind::PowerLoss { .. }
                 | FaultKind::EditHistory { while_stopped: true, .. }
@@ -141,9 +142,10 @@ impl Injector<'_> {
 fn get_restart_spread(kind: &FaultKind) -> Option<Duration> {
     match kind {
         FaultKind::PowerLoss { restart_spread_s } => Some(restart_spread_s.0),
-        FaultKind::Crash {} | FaultKind::EmptyDisk {} | FaultKind::OldDisk { .. } => {
-            Some(Duration::ZERO)
-        }
+        FaultKind::Crash {}
+        | FaultKind::Restart {}
+        | FaultKind::EmptyDisk {}
+        | FaultKind::OldDisk { .. } => Some(Duration::ZERO),
         _ => None,
     }
 }

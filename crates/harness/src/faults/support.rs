@@ -9,6 +9,10 @@ const MAX_SWITCH_REQUEST_RATE: f64 = 1000.0;
 
 /// Fails with the first key or fault of `workload` that cannot be honored.
 pub fn check_support(workload: &Workload) -> Result<()> {
+    ensure!(
+        workload.preload_bytes == 0 || workload.count_added_validators() == 0,
+        "add_validator cannot be combined with preload_bytes"
+    );
     for (index, fault) in workload.faults.iter().enumerate() {
         check_fault(fault, workload).with_context(|| format!("fault[{index}]"))?;
     }

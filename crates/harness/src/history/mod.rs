@@ -36,7 +36,8 @@ pub use records::{
 pub struct History {
     /// The ledger's genesis file.
     pub genesis: Genesis,
-    /// The validator-set changes in the final ledgers. The checks assume that no index changed.
+    /// The validator-set changes in the final ledgers. Ledgers and faults name a validator by its
+    /// member id. The check of flags assumes that no index changed.
     pub set_history: ValidatorSetHistory,
     /// Time 0 of the run. Violations state times relative to it.
     pub started_at: Time,

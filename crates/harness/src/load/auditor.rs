@@ -21,7 +21,7 @@ use super::worker::Workers;
 use super::{Participant, sample_interarrival_s};
 use crate::history::{DivergentResponse, Recorder};
 use crate::report::select_quantiles;
-use crate::workload::{AuditorMode, Topology, Workload};
+use crate::workload::{AuditorMode, Workload};
 
 const AUDITORS_PER_THREAD: usize = 2;
 /// The first auditors also make linearizable reads, which involve every validator.
@@ -67,8 +67,9 @@ pub struct Auditor {
 
 /// Returns the validator of each of `auditor_count` auditors, spread evenly over the sites and
 /// over the validators of each site.
-pub fn assign_auditor_validators(topology: &Topology, auditor_count: usize) -> Vec<ValidatorIndex> {
-    let validators: Vec<_> = topology.iter_validators().collect();
+pub fn assign_auditor_validators(workload: &Workload, auditor_count: usize) -> Vec<ValidatorIndex> {
+    let topology = &workload.topology;
+    let validators: Vec<_> = workload.iter_permanent_validators().collect();
     let sites: Vec<_> = validators
         .chunk_by(|&first, &second| topology.get_site(first) == topology.get_site(second))
         .collect();
@@ -280,7 +281,7 @@ mod tests {
 
     #[test]
     fn spreads_auditors_over_sites_and_then_validators() {
-        let validators = assign_auditor_validators(&Workload::build_example().topology, 7);
+        let validators = assign_auditor_validators(&Workload::build_example(), 7);
         assert_eq!(validators, [0, 3, 6, 1, 4, 6, 2].map(ValidatorIndex));
     }
 

@@ -224,7 +224,7 @@ async fn connect_clients(
     setup: &LoadSetup,
     workers: &Workers,
 ) -> Result<Vec<LoadClient>> {
-    let validator_count = setup.consortium.get_committee().get_size();
+    let validator_count = workload.count_permanent_validators();
     let connect_client = async |(index, participant): (usize, &Participant)| {
         // Each member's clients are spread over all threads, which evens out the member skew.
         let worker_index =

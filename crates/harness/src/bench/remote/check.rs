@@ -4,12 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_types::ValidatorIndex;
 use kiravale_types::encoding::parse_json;
 use kiravale_types::text_file::parse_text_file;
+use kiravale_types::{ValidatorIndex, ValidatorSetHistory};
 use serde::Deserialize;
 
-use super::{LEDGER_PREFIX, RESOURCES_PREFIX, SHARE_FILE, SHARE_PREFIX, Share, scan_ledger};
+use super::{
+    LEDGER_PREFIX, RESOURCES_PREFIX, SHARE_FILE, SHARE_PREFIX, Share, locate_ledger, scan_ledger,
+};
 use crate::bench::evaluation::build_report;
 use crate::bench::observations::Observations;
 use crate::bench::remote_options::CheckOptions;
@@ -67,6 +69,10 @@ pub(super) fn check_results(options: &CheckOptions) -> Result<()> {
         histories[0].ledgers.extend((ledger.validator != reference.validator).then_some(ledger));
     }
     histories[0].ledgers.push(reference);
+    let (_, committee) = locate_ledger(&options.reference.data_directory)?;
+    for history in &mut histories {
+        history.set_history = ValidatorSetHistory::from_committee(&committee);
+    }
 
     let (mut faults, mut observations) = (FaultLog::default(), Observations::default());
     for (fault_index, fault) in external_faults.into_iter().enumerate() {

@@ -62,7 +62,7 @@ pub(super) async fn drive_share(options: &DriveOptions) -> Result<()> {
     let monitor = if client_indexes[0] == 0 {
         let key = Arc::new(ClusterDirectory::read_key(cluster_directory, "monitor")?);
         let client = Client::new(consortium.clone(), key, ClientConfig::default())?;
-        let monitor = Monitor::start(&client, |_| None);
+        let monitor = Monitor::start(&client, &workload.topology, |_| None);
         wait_for_mode(&monitor, parameters.mode.into(), member_count, start).await?;
         Some(monitor)
     } else {
@@ -149,7 +149,7 @@ impl Participants {
                 .map(create_participant)
                 .collect::<Result<Vec<_>>>()
         };
-        let auditor_homes = assign_auditor_validators(&workload.topology, workload.auditors.count);
+        let auditor_homes = assign_auditor_validators(workload, workload.auditors.count);
         let read_mbit_s = workload.auditors.read_mbit_s.map(|rate| rate.0);
         let clients = select_group("client", assign_client_members(workload), None)?;
         let (_, first) = clients.first().context("this share has no client")?;

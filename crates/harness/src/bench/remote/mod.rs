@@ -125,7 +125,8 @@ fn record_ledger(options: &ScanOptions) -> Result<()> {
 
 fn scan_ledger(options: &ScanOptions) -> Result<LedgerLog> {
     let (path, committee) = locate_ledger(&options.data_directory)?;
-    let (validator, validator_count) = (ValidatorIndex(options.validator), committee.get_size());
+    let (validator, validator_count) =
+        (ValidatorIndex(options.validator), committee.get_member_id_count());
     ensure!(
         validator.as_usize() < validator_count,
         "--validator is {validator}, expected below {validator_count}"
@@ -133,9 +134,12 @@ fn scan_ledger(options: &ScanOptions) -> Result<LedgerLog> {
     Ok(LedgerLog::scan_source(validator, BlockSource::LedgerDirectory(path), &committee))
 }
 
+/// Returns the ledger's directory and its newest validator set.
 fn locate_ledger(data_directory: &Path) -> Result<(PathBuf, Arc<Committee>)> {
     let committee = Committee::new(&read_genesis(data_directory)?);
-    Ok((data_directory.join(DataDirectory::LEDGER_DIRECTORY), Arc::new(committee)))
+    let path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
+    let committee = kiravale_ledger::load_committee(&path, Arc::new(committee));
+    Ok((path, committee))
 }
 
 fn check_remote_support(workload: &Workload) -> Result<()> {

@@ -38,7 +38,7 @@ impl Injector<'_> {
     ) -> Result<()> {
         let FaultSetup { workload, environment, recorder, .. } = self.setup;
         let cluster = environment.get_cluster();
-        let homes = assign_auditor_validators(&workload.topology, workload.auditors.count);
+        let homes = assign_auditor_validators(workload, workload.auditors.count);
         let mut indexes: Vec<_> = (0..homes.len()).collect();
         indexes.sort_by_key(|&index| !active.targets.contains(&homes[index]));
         let (mut keys, mut readers) = (Vec::new(), Vec::new());
