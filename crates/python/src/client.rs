@@ -79,7 +79,7 @@ impl Client {
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
         let call_queue = config.is_ordered.then(Arc::default);
-        let runtime = Runtime::start_threads()?;
+        let runtime = Runtime::start_thread()?;
         let client = {
             let _context = runtime.enter_context();
             sdk::Client::new(consortium.clone(), signer, config).map_err(build_value_error)?
@@ -97,7 +97,7 @@ impl Client {
         if !self.owner.is_current() {
             return mem::forget(state);
         }
-        drop(state.runtime);
+        state.runtime.stop_thread();
         state.callback_sender.close_mailbox();
     }
 
@@ -118,7 +118,11 @@ impl Client {
         let state = self.get_state()?;
         let outcome = state.queue_records(vec![record]).start_sole_record().try_flatten();
         let call = outcome.map(|result| responder.send_result(result.map(encode_certificate)));
-        Ok(state.runtime.poll_and_spawn_call(call.boxed()))
+        Ok(match state.call_queue {
+            // Otherwise each call would wait in the queue for the task of the previous one.
+            Some(_) => state.runtime.poll_and_spawn_call(call.boxed()),
+            None => state.runtime.spawn_call(call.boxed()),
+        })
     }
 
     fn submit_many(&self, records: Vec<RecordArgument>, responder: Responder) -> PyResult<Call> {

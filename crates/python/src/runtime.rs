@@ -1,8 +1,9 @@
-//! The threads of one client, and the calls that run on them.
+//! The thread of one client, and the calls that run on it.
 
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::Poll;
+use std::thread::{self, JoinHandle};
 use std::{io, mem, process};
 
 use futures::FutureExt;
@@ -10,21 +11,22 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, EnterGuard, Handle};
+use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
 pyo3::import_exception!(kiravale.errors, ClosedError);
 
-/// One signs a batch while the other sends and verifies.
-const THREAD_COUNT: usize = 2;
-
-/// The process that created an object. A forked child lacks the client's threads, shares its sockets
+/// The process that created an object. A forked child lacks the client's thread, shares its sockets
 /// and may have inherited a held lock, so it must neither use nor drop the object.
 #[derive(Clone, Copy)]
 pub struct OwnerProcess(u32);
 
-/// Dropping it drops every task, and so closes every connection. Its threads never need the GIL, so
-/// the caller may hold that while it waits for them.
-pub struct Runtime(tokio::runtime::Runtime);
+/// A Tokio runtime on one thread. Its end drops every task, and so closes every connection.
+pub struct Runtime {
+    handle: Handle,
+    stop_sender: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
 
 /// A running future. Dropping it cancels the future.
 #[pyclass(frozen, module = "kiravale._native")]
@@ -59,23 +61,27 @@ impl OwnerProcess {
 }
 
 impl Runtime {
-    pub fn start_threads() -> io::Result<Self> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(THREAD_COUNT).thread_name("kiravale").enable_all().build().map(Self)
+    pub fn start_thread() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, (stop_sender, stop_receiver)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name("kiravale".to_owned()).spawn(move || {
+            let _ = runtime.block_on(stop_receiver);
+            runtime.shutdown_background();
+        })?;
+        Ok(Self { handle, stop_sender, thread })
     }
 
     pub fn enter_context(&self) -> EnterGuard<'_> {
-        self.0.enter()
+        self.handle.enter()
     }
 
     pub fn spawn_call(&self, future: BoxFuture<'static, ()>) -> Call {
         let slot = Arc::new(Mutex::new(Some(future)));
         let future = Arc::downgrade(&slot);
-        let task = self.0.spawn(poll_fn(move |context| {
+        let task = self.handle.spawn(poll_fn(move |context| {
             slot.lock().as_mut().map_or(Poll::Ready(()), |future| future.poll_unpin(context))
         }));
-        let task =
-            Task { runtime: self.0.handle().clone(), abort_handle: task.abort_handle(), future };
+        let task = Task { runtime: self.handle.clone(), abort_handle: task.abort_handle(), future };
         Call { owner: OwnerProcess::get_current(), task: Mutex::new(Some(task)) }
     }
 
@@ -86,6 +92,13 @@ impl Runtime {
             Some(()) => Call { owner: OwnerProcess::get_current(), task: Mutex::new(None) },
             None => self.spawn_call(future),
         }
+    }
+
+    /// Returns once every task is dropped. The thread never needs the GIL, so the caller may hold it.
+    pub fn stop_thread(self) {
+        drop(self.stop_sender);
+        // The panic hook has reported a panic.
+        let _ = self.thread.join();
     }
 }
 
