@@ -30,6 +30,9 @@ pub struct FaultSettings {
     /// Replaces the ledger's default from the next opening, so that few records cause merges.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint_interval_bytes: Option<u64>,
+    /// Whether each change of the validator set fails once the ledger has stored it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub fails_set_changes: bool,
     /// Added to the system clock.
     pub clock_offset_ms: i64,
     /// Its deviation from the consensus protocol.

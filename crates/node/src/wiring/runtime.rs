@@ -41,6 +41,7 @@ pub(super) struct NodeRuntime {
     log_worker: Option<Worker>,
     set_tasks: SetTasks,
     services: Services,
+    keys: OwnKeys,
 }
 
 impl NodeRuntime {
@@ -60,7 +61,7 @@ impl NodeRuntime {
         let set_tasks = SetTasks::start(environment, &services, &keys.storage)?;
         let log_worker = log.map(|log| spawn_log_worker(&services, log)).transpose()?;
         let core_worker = spawn_core_worker(&services, &set_tasks, core)?;
-        let runtime = Self { core_worker, log_worker, set_tasks, services };
+        let runtime = Self { core_worker, log_worker, set_tasks, services, keys };
         let [peer_address, api_address] =
             runtime.services.start_listening(environment)?.map(|it| it.map(display));
         let (set_number, height) = (committee.get_number(), reader.get_chain_state().header.height);
@@ -88,7 +89,10 @@ impl NodeRuntime {
             self.core_worker.stop_thread();
         }
         let committee = adopt_committee(services, committee)?;
-        let keys = environment.directory.load_keys(&committee)?;
+        #[cfg(feature = "fault-injection")]
+        ensure!(!environment.faults.borrow().fails_set_changes, "fails_set_changes is set");
+        update_keys(&environment.directory, &committee, &mut self.keys)?;
+        let keys = &self.keys;
         services.verification_pool.set_committee(committee.clone());
         let may_continue = self.log_worker.is_some()
             && reader.get_chain_state().registry.get_set_number() == committee.get_number()
@@ -113,7 +117,7 @@ impl NodeRuntime {
             publish_first_status(services, None, &committee);
             services.api.refuse_pending_requests();
             services.integrity.repeat_damage_reports();
-            if let Some((log, recovered)) = recover_core(environment, &committee, &keys, reader)? {
+            if let Some((log, recovered)) = recover_core(environment, &committee, keys, reader)? {
                 environment.directory.guard.bind_directories(&environment.disk)?;
                 environment.directory.lock_subdirectories()?;
                 (self.log_worker, core) = (Some(spawn_log_worker(services, log)?), Some(recovered));
@@ -121,7 +125,7 @@ impl NodeRuntime {
         }
 
         publish_first_status(services, core.as_ref(), &committee);
-        let membership = build_membership(environment, &committee, &keys, core.is_some());
+        let membership = build_membership(environment, &committee, keys, core.is_some());
         let voting_index = membership.find_own_index().filter(|_| membership.is_voter);
         services.transport.update_membership(membership.to_transport_membership());
         services.membership.send_replace(Arc::new(membership));
@@ -150,6 +154,21 @@ impl Drop for NodeRuntime {
     fn drop(&mut self) {
         self.services.core.inbox.close();
     }
+}
+
+/// Only an own rotation needs the key files, whose volume may be unavailable.
+fn update_keys(directory: &DataDirectory, committee: &Committee, keys: &mut OwnKeys) -> Result<()> {
+    if committee.find_validator(&keys.secret.get_public_key()).is_none() {
+        let member = committee.find_member(&keys.secret.get_public_key());
+        let is_member = member.is_some_and(|it| committee.find_member_index(it.id).is_some());
+        match directory.load_keys(committee) {
+            Err(error) if !is_member => {
+                tracing::warn!(error = format!("{error:#}"), "cannot read the key files");
+            }
+            result => *keys = result?,
+        }
+    }
+    Ok(())
 }
 
 /// Opens the vote log and restores a core from it, if the validator can vote in `committee` now.

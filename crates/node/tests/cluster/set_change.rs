@@ -1,4 +1,4 @@
-//! A change of the validator set that only one validator has committed (G5).
+//! Changes of the validator set during faults (G4, G5).
 
 use std::fs;
 use std::sync::Arc;
@@ -27,7 +27,10 @@ fn commits_a_seal_that_no_peer_serves() {
     let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
     cluster.submit_records(4, 512);
     cluster.stop_node(ABSENT);
-    // Without its key file a validator does not enter the new set, which would clear its log.
+    // A failure keeps `VOTERS` out of the new set, which would clear their logs. Without their key
+    // files they do not recover either.
+    let failing = FaultSettings { fails_set_changes: true, ..FaultSettings::default() };
+    VOTERS.into_iter().for_each(|index| cluster.get_node(index).set_faults(failing.clone()));
     let key_paths = VOTERS.map(|index| cluster.get_path(index).join(DataDirectory::KEY_FILE));
     key_paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     change_validator_set(&cluster);
@@ -85,6 +88,18 @@ fn a_range_has_no_block_of_a_set_or_protocol_that_its_client_may_not_know() {
     assert!(fetch_range(PROTOCOL_VERSION, 0, old_set_range.byte_count).is_none());
     assert_eq!(get_next_height(&fetch_range(PROTOCOL_VERSION + 1, 1, 0).unwrap()), first_height);
     assert!(get_next_height(&fetch_range(PROTOCOL_VERSION, 1, 0).unwrap()) > first_height);
+}
+
+#[test]
+fn a_continuing_key_needs_no_key_file() {
+    let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
+    for index in VOTERS {
+        fs::remove_file(cluster.get_path(index).join(DataDirectory::KEY_FILE)).unwrap();
+    }
+    change_validator_set(&cluster);
+    cluster.wait_for_status(|status| status.epoch.0 >= 2);
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
 }
 
 /// Registers the API address of the first member under a host name.

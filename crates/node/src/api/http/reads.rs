@@ -292,8 +292,11 @@ async fn encode_line(value: impl Serialize + Send + 'static) -> Vec<u8> {
         line.push(b'\n');
         line
     });
-    // The task is cancelled only when the runtime stops, which also closes the connection.
-    task.await.unwrap_or_default()
+    match task.await {
+        Ok(line) => line,
+        // The runtime is stopping, and closes the connection next. No response may complete before.
+        Err(_) => std::future::pending().await,
+    }
 }
 
 impl<S: Sync> FromRequestParts<S> for ReadCall {
@@ -355,4 +358,19 @@ async fn build_lookup_response(
     };
     version.convert_certificate(handlers, call.caller, &mut certificate).await?;
     Ok((headers, Json(certificate)).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn no_response_completes_on_a_stopped_runtime() {
+        let handle =
+            tokio::runtime::Builder::new_current_thread().build().unwrap().handle().clone();
+        let _runtime_context = handle.enter();
+        assert!(build_large_response("timeline").now_or_never().is_none());
+    }
 }
