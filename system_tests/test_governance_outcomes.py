@@ -109,6 +109,12 @@ def test_a_rejected_file_is_never_recorded_although_it_becomes_valid(devnet: Dev
     assert public_key in registry["clients"]
 
 
+def test_a_governance_key_gets_no_absence_of_its_members_record(devnet: Devnet) -> None:
+    request_id = devnet.submit_record("LC-1", "x")["entry"]["request"]["envelope"]["request_id"]
+    options = [f"--key={devnet.get_governance_key(0)}", f"--request-id={request_id}"]
+    assert "needs --client" in devnet.run_failing_command("get", *options, "--validator=0")
+
+
 def test_an_addition_from_a_public_key_needs_its_proof(devnet: Devnet) -> None:
     public_key = generate_key(devnet, "joining.key")
     generate_key(devnet, "joining-validator.key")

@@ -156,7 +156,11 @@ def test_a_replaced_storage_secret_keeps_the_votes_and_survives_a_rotation(
     assert "locked by another process" in devnet.run_failing_command(*replace)
     devnet.stop_devnet_validator(3)
     assert read_format() == first_format
+    (path / "vote-log").rename(path / "unmounted")
+    assert "holds no vote log" in devnet.run_failing_command(*replace)
+    (path / "unmounted").rename(path / "vote-log")
     devnet.run_command("kiravale", *replace)
+    devnet.run_command("kiravale", "audit", "verify", str(path))
     second_format = read_format()
     assert second_format != first_format
     prefix = ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')

@@ -92,7 +92,7 @@ impl Consortium {
     }
 
     /// Like [`Consortium::find_member`], but only for a client key.
-    pub(crate) fn find_client_member(&self, key: &PublicKey) -> Option<String> {
+    pub fn find_client_member(&self, key: &PublicKey) -> Option<String> {
         let is_registration = |certificate: &CommitCertificate| {
             matches!(
                 GovernanceEntry::decode(certificate.entry.request.get_payload()),

@@ -217,6 +217,7 @@ RECEIPT = Structure(
                 request=Structure(client=DIGEST, request_id=REQUEST_ID),
                 trade=STRING,
                 governance=None,
+                member_request=Structure(member=STRING, request_id=REQUEST_ID),
             ),
             start=U64,
             end=U64,
@@ -255,6 +256,10 @@ FALSE_READ = Structure(
         )
     ),
 )
+FALSE_RESPONSE = Structure(read=FALSE_READ, recent_head=Option(HEAD))
+PROOF_ENTRY = Structure(
+    position=U64, height=U64, timestamp=U64, request=ByteString(U32), merkle_path=DIGESTS
+)
 EVIDENCE = Structure(
     version=U8,
     ledger_id=DIGEST,
@@ -268,7 +273,10 @@ EVIDENCE = Structure(
             run=ByteString(U32),
             request_index=U32,
         ),
-        false_response=Structure(read=FALSE_READ, recent_head=Option(HEAD)),
+        false_response=FALSE_RESPONSE,
+        false_absence=Structure(
+            response=FALSE_RESPONSE, member_proof=List(PROOF_ENTRY), proof_head=Option(HEAD)
+        ),
     ),
 )
 KEYS = Structure(public_key=DIGEST, vrf_key=ByteString(96))
@@ -293,6 +301,7 @@ ACTION = Enumeration(
     remove_auditor=STRING,
     suspend_auditor=STRING,
     reinstate_auditor=STRING,
+    add_proven_validator=Structure(governance_key=PROVEN_KEY, keys=KEYS, addresses=ADDRESSES),
 )
 DAMAGE_RECORD = Structure(
     member=STRING, found_at=U64, files=List(STRING), positions=Option(Structure(start=U64, end=U64))
@@ -304,5 +313,6 @@ GOVERNANCE_ENTRY = Versioned(
         withdraw=DIGEST,
         match=Structure(height=U64, head=DIGEST),
         damage=DAMAGE_RECORD,
+        cancel=None,
     )
 )

@@ -4,6 +4,7 @@ from hashlib import sha256
 
 from . import codec, formats
 from .formats import FormatError, Genesis, Header, Json
+from .history import HistoryError
 from .receipts import ReceiptJudge
 from .validator_sets import SetHistory
 
@@ -20,6 +21,13 @@ def verify_evidence(set_history: SetHistory, evidence: Json) -> int:
     kind, offense = codec.split_variant(evidence["offense"])
     if kind == "false_response":
         is_offense = _is_response_false(set_history, accused, offense)
+    elif kind == "false_absence":
+        if offense["member_proof"]:
+            raise HistoryError("member proofs are not supported, only clients of the genesis file")
+        omitted = offense["response"]["read"]["omitted"]
+        index = omitted and genesis.client_keys.get(bytes.fromhex(omitted["envelope"]["client"]))
+        member = None if index is None else list(genesis.validators.members)[index]
+        is_offense = _is_response_false(set_history, accused, offense["response"], member)
     else:
         is_vote = kind == "conflicting_votes"
         tag, body_codec = (VOTE_TAG, codec.VOTE) if is_vote else (BATCH_TAG, codec.BATCH_SUMMARY)
@@ -45,8 +53,8 @@ def is_evidence_current(evidence: Json, header: Header, clearance: Header | None
         return bool(first_epoch <= offense[0]["body"]["epoch"] <= header.epoch)
     if clearance is None:
         return True
-    if kind == "false_response":
-        head = offense["recent_head"]
+    if kind in ("false_response", "false_absence"):
+        head = offense.get("response", offense)["recent_head"]
         return head is not None and head["header"]["height"] >= clearance.height
     batches = [offense["batch"]] if kind == "invalid_batch" else offense
     dates = [batch["body"]["header"]["clearance_head"] for batch in batches]
@@ -96,12 +104,14 @@ def _is_request_invalid(genesis: Genesis, offense: Json) -> bool:
     )
 
 
-def _is_response_false(set_history: SetHistory, accused: str, offense: Json) -> bool:
+def _is_response_false(
+    set_history: SetHistory, accused: str, offense: Json, member: str | None = None
+) -> bool:
     judge = ReceiptJudge(set_history)
     receipt, head = offense["read"]["receipt"], offense["recent_head"]
     if head is not None:
         head_hash = formats.parse_header(head["header"]).compute_hash().hex()
         if head_hash != receipt["body"]["recent_head"] or not judge.is_certified(head):
             return False
-    fault = judge.find_fault(receipt, offense["read"]["omitted"])
+    fault = judge.find_fault(receipt, offense["read"]["omitted"], member)
     return receipt["signer"] == accused and fault is not None

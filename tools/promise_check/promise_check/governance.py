@@ -29,6 +29,8 @@ class _Registry:
         member = self.governance_keys.get(request.client)
         if member is None:
             raise FormatError(f"{request.client.hex()} is not a governance key")
+        if kind == "cancel":
+            return
         proposal_id = self._open_proposal(position, fields) if kind == "propose" else fields
         if kind == "match" or proposal_id not in self.proposals:
             raise FormatError(f"the {kind} entry names no open proposal")

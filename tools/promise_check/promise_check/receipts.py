@@ -16,7 +16,9 @@ class ReceiptJudge:
         self._set_history = set_history
         self._head_validity: dict[bytes, bool] = {}
 
-    def find_fault(self, receipt: Json, omitted: Json | None = None) -> str | None:
+    def find_fault(
+        self, receipt: Json, omitted: Json | None = None, member: str | None = None
+    ) -> str | None:
         """Returns why `receipt` is false. Raises FormatError if its signature is invalid."""
         body, genesis = receipt["body"], self._set_history.genesis
         encoded = codec.RECEIPT.encode_value(body)
@@ -34,7 +36,7 @@ class ReceiptJudge:
                 return f"position {entry['position']} is not proven"
         if body["head"] and not self.is_certified(body["head"]):
             return f"the head at height {header.height} is not certified"
-        if kind == "search" and omitted and self._is_omission(content, omitted):
+        if kind == "search" and omitted and self._is_omission(content, omitted, member):
             return f"position {omitted['position']} is omitted"
         return None
 
@@ -48,7 +50,8 @@ class ReceiptJudge:
                 self._head_validity[key] = False
         return self._head_validity[key]
 
-    def _is_omission(self, search: Json, omitted: Json) -> bool:
+    def _is_omission(self, search: Json, omitted: Json, member: str | None) -> bool:
+        """`member` is that of the signer of `omitted`."""
         envelope, position = omitted["envelope"], omitted["position"]
         key = {name: envelope[name] for name in ("client", "request_id")}
         signed = codec.SIGNED_ENVELOPE.encode_value(omitted)
@@ -56,7 +59,12 @@ class ReceiptJudge:
         if search["query"] == "governance":
             is_match = envelope["kind"] in ("governance", "set_change")
         else:
-            queries = ({"request": key}, {"trade": envelope["trade_id"]})
+            member_key = {"member": member, "request_id": envelope["request_id"]}
+            queries = (
+                {"request": key},
+                {"trade": envelope["trade_id"]},
+                {"member_request": member_key},
+            )
             is_match = envelope["kind"] in codec.CLIENT_KINDS and search["query"] in queries
         return (
             is_match

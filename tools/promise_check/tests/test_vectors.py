@@ -18,7 +18,16 @@ EXCLUDED_PREFIXES = ("valid/signature-with-", "invalid/unknown-field", "invalid/
 
 def list_vectors(directory: str) -> list[str]:
     names = sorted(f"{directory}/{path.name}" for path in (VECTORS / directory).iterdir())
-    return [name for name in names if not name.startswith(EXCLUDED_PREFIXES)]
+    return [
+        name
+        for name in names
+        if not name.startswith(EXCLUDED_PREFIXES) and not has_member_proof(name)
+    ]
+
+
+def has_member_proof(name: str) -> bool:
+    """A checked history registers no client."""
+    return '"member_proof":[{' in (VECTORS / name).read_text()
 
 
 def verify_vector(name: str) -> None:

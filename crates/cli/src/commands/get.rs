@@ -108,7 +108,8 @@ async fn get_by_request_id(
     if client.is_none() && !matches!(role, Some(Role::Client { .. })) {
         let member = find_own_member(connection).await?;
         if connection.validator.is_some() {
-            ensure!(member.is_some(), "--key belongs to no member, so --validator needs --client");
+            let is_client = connection.get_consortium().find_client_member(&key.client).is_some();
+            ensure!(is_client, "--key is not a client key, so --validator needs --client");
         } else if let Some(record) =
             select_record(connection.client.find_request(request_id).await?)?
         {
