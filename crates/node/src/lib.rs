@@ -26,9 +26,9 @@ pub use operator::backup::{
 };
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
 pub use operator::reconstruction::reconstruct_vote_log;
-pub use operator::secret_replacement::replace_storage_secret;
 pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
 pub use storage::data_directory::{DataDirectory, KeyPlacement, init_data_directory};
 pub use storage::directory_lock::DirectoryLock;
+pub use storage::secret_replacement::replace_storage_secret;
 pub use wiring::node::Node;
 pub use wiring::process::{LoggedFailure, RunOptions, disable_core_dumps, run_node};

@@ -125,7 +125,9 @@ impl Target for ResponseTarget {
             Bytes::copy_from_slice(&receipt.signature.0)
         };
         let found = ServedEntry::hash_entry(&stored.entry, stored.merkle_path.clone());
-        let query = SearchQuery::Request(stored.entry.request.get_key());
+        let key = stored.entry.request.get_key();
+        let member = CONSORTIUM.committee.find_member_name(&key.client).unwrap().to_owned();
+        let query = SearchQuery::MemberRequest { member, request_id: key.request_id };
         let absent = ServedSearch::new_empty(query, Position(head.header.entry_count));
         let encode_certificate = |stored: &CommitCertificate| v1::Certificate {
             shared_hash_count: 0,

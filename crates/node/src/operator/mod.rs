@@ -3,5 +3,4 @@
 pub mod backup;
 pub mod doctor;
 pub mod reconstruction;
-pub mod secret_replacement;
 pub mod stored_ledger;

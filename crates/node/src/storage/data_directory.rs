@@ -37,7 +37,7 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
-    pub(crate) guard: DirectoryGuard,
+    pub(crate) guard: Arc<DirectoryGuard>,
     pub(crate) secret_file: Arc<SecretFile>,
     lock: Option<DirectoryLock>,
     /// The last next key that was loaded. If it was not moved, a second rotation overwrites its file.
@@ -235,7 +235,7 @@ impl DataDirectory {
             path: path.to_owned(),
             config,
             genesis,
-            guard: DirectoryGuard::new(path),
+            guard: DirectoryGuard::new(path).into(),
             secret_file: SecretFile::new(path).into(),
             lock: None,
             rotated_key: Mutex::default(),

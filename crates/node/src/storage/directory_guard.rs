@@ -26,8 +26,9 @@ use super::data_directory::DataDirectory;
 
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
 /// cause a wait, or the recovery that a restart would perform.
-const HISTORY_FILE: &str = "directory-history.json";
+pub(crate) const HISTORY_FILE: &str = "directory-history.json";
 const MAX_HISTORY_LENGTH: usize = 256;
+const MAX_HISTORY_BYTES: u64 = 1 << 20;
 const OUTAGE_ADVICE: &str = "the validator writes nothing, and resumes when it is back; if it is \
     gone or was replaced on purpose, restart the validator; see \"A missing directory\" in \
     docs/runbooks.md";
@@ -38,6 +39,8 @@ pub(crate) struct DirectoryGuard {
     data_path: PathBuf,
     started_at: SystemTime,
     directories: Mutex<Vec<StateDirectory>>,
+    /// The content of [`HISTORY_FILE`], and whether it has been stored.
+    history: Mutex<(Vec<FirstUse>, bool)>,
     pub vote_tracker: VoteTracker,
 }
 
@@ -68,6 +71,7 @@ impl DirectoryGuard {
             data_path: data_path.to_owned(),
             started_at: SystemTime::now(),
             directories: Mutex::default(),
+            history: Mutex::default(),
             vote_tracker: VoteTracker::default(),
         }
     }
@@ -143,7 +147,6 @@ impl DirectoryGuard {
         let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
         let history_path = self.data_path.join(HISTORY_FILE);
         let mut history: Vec<FirstUse> = read_history(&history_path).unwrap_or_default();
-        let stored_count = history.len();
         for (path, kind) in [
             (self.data_path.clone(), None),
             (self.data_path.join(DataDirectory::VOTE_LOG_DIRECTORY), Some(DirectoryKind::VoteLog)),
@@ -170,18 +173,29 @@ impl DirectoryGuard {
             }
         }
         disk.bind_directories(directories.iter().map(|it| it.pin.clone()).collect());
-        let text = format_json(&&history[history.len().saturating_sub(MAX_HISTORY_LENGTH)..]);
-        if history.len() > stored_count
-            && let Err(error) = disk.replace_file(&history_path, text.as_bytes())
-        {
+        let excess_count = history.len().saturating_sub(MAX_HISTORY_LENGTH);
+        history.drain(..excess_count);
+        *self.history.lock() = (history, false);
+        if let Err(error) = self.store_history(disk) {
             tracing::warn!(%error, "cannot write {HISTORY_FILE}");
         }
         Ok(())
     }
+
+    /// Writes [`HISTORY_FILE`] unless the device has it. Returns whether it had changed since the last call.
+    pub fn store_history(&self, disk: &Disk) -> io::Result<bool> {
+        let (history, is_stored) = &mut *self.history.lock();
+        let (path, text) = (self.data_path.join(HISTORY_FILE), format_json(history));
+        let has_changed = read_from_device(&path, 0..MAX_HISTORY_BYTES)? != text;
+        if has_changed {
+            disk.replace_file(&path, text.as_bytes())?;
+        }
+        Ok(std::mem::replace(is_stored, true) && has_changed)
+    }
 }
 
 fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {
-    Ok(serde_json::from_slice(&read_from_device(path, 0..1 << 20)?)?)
+    Ok(serde_json::from_slice(&read_from_device(path, 0..MAX_HISTORY_BYTES)?)?)
 }
 
 fn read_directory_id(path: &Path) -> io::Result<DirectoryId> {

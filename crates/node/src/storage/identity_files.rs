@@ -9,6 +9,7 @@ use kiravale_types::Genesis;
 
 use crate::DataDirectory;
 use crate::storage::data_directory::{LAYOUT_VERSION, check_layout_version};
+use crate::storage::directory_guard::{DirectoryGuard, HISTORY_FILE};
 use crate::storage::log_recovery::{UPGRADE_FILE, is_log_upgraded, record_upgrade};
 use crate::storage::storage_secret::{SECRET_FILE, SecretFile};
 
@@ -19,6 +20,7 @@ pub struct IdentityFiles {
     pub disk: Disk,
     pub data_directory: PathBuf,
     pub genesis: Genesis,
+    pub guard: Arc<DirectoryGuard>,
     pub secret_file: Arc<SecretFile>,
     /// Whether [`UPGRADE_FILE`] existed after the start. If not, the vote log awaits its conversion.
     pub is_log_upgraded: bool,
@@ -39,6 +41,7 @@ impl IdentityFiles {
         }
         let names = [
             is_marker_missing.then_some(UPGRADE_FILE),
+            self.guard.store_history(&self.disk)?.then_some(HISTORY_FILE),
             self.secret_file.restore_file(&self.disk)?.then_some(SECRET_FILE),
             self.restore_file(DataDirectory::GENESIS_FILE, is_genesis, || self.genesis.to_json())?,
             self.restore_file(DataDirectory::VERSION_FILE, is_version, || {

@@ -115,6 +115,7 @@ impl Services {
             disk: disk.clone(),
             data_directory: directory.path.clone(),
             genesis: directory.genesis.clone(),
+            guard: directory.guard.clone(),
             secret_file: directory.secret_file.clone(),
             is_log_upgraded: is_log_upgraded(&directory.path)?,
         };
