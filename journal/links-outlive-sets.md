@@ -50,7 +50,22 @@ A shorter silence timeout would close the connections of a congested link. A new
 old connection is kept for three of its round trips. The simulated case blocks links for 2.1 s instead of 3.4, and passes. We did not repeat the run with real processes.
 The cost is a needless reconnection of an idle lane after a peer's pause of 2 to 3.4 s.
 
-## Abandoned handshakes (K363)
+## The fixed cost of a start (K9, open)
 
-After a timeout, an SDK leaves one long attempt running. Those of all clients completed together when a paused validator resumed, and sent no token, so 2,000 of them took 15 s of
+One copy of each probe up to an MTU of 1,500, instead of two, took what a start among 31 validators receives from 722 to 542 KB, with a gap of 100 KB (one run each).
+We computed that the remaining probes and the 90 handshakes take about 170 KB each, so the test's limit of twice the gap cannot be met.
+
+## Abandoned handshakes (K363, reduced)
+
+After a timeout, an SDK leaves one long attempt running. Those of all clients completed together when a paused validator resumed, and sent no token, so by our reading 2,000 of them take 15 s of
 their address's limit. Such an attempt now sends a token. Each token also cancels the charge of one other handshake, because of two parallel attempts one is dropped.
+
+We paused two of four validators for 25 s under 2,000 clients, and then timed a new TLS handshake from the clients' address every 2 s. The machine was shared, and the load generator lagged.
+
+| Run | Before: longest wait; last wait over 1 s | After |
+|---|---|---|
+| Load average 58 | 5.0 s; still at 14.5 s, the last sample | 4.0 s; at 10.5 s |
+| Load average 17 to 43 | 3.9 s; at 6.5 s | 3.7 s; at 4.5 s |
+
+Without the limit per address no handshake waited, so that limit still causes the rest. We did not trace it. We assume that its 500 tokens also bound the handshakes in flight, which a
+busy client completes slowly. Charging only at a failure would let a caller without a key use the total rate.
