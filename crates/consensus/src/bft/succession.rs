@@ -63,6 +63,7 @@ impl Bft {
         if successor.is_some_and(|it| it != leader && can_lead(&context.chain, it, head)) {
             context.env.count_branch("leader_succeeded");
             context.env.request_poll();
+            self.current.stopped_leader.get_or_insert(leader);
             self.current.leader = successor;
         }
     }

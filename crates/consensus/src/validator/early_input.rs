@@ -9,6 +9,9 @@ use crate::dissemination::Environment;
 use crate::dissemination::lane::get_window_bytes;
 use crate::{LinkEvent, Message};
 
+/// Per key. The step into the set handles all events at once, and each can cost a signature verification.
+const MAX_EVENT_COUNT: usize = 512;
+
 #[derive(Default)]
 pub(super) struct EarlyInput(BTreeMap<PublicKey, LinkQueue>);
 
@@ -27,7 +30,8 @@ impl EarlyInput {
             return;
         }
         let queue = self.0.entry(sender).or_default();
-        if queue.byte_count < get_window_bytes(&env.config) {
+        if queue.byte_count < get_window_bytes(&env.config) && queue.events.len() < MAX_EVENT_COUNT
+        {
             env.count_branch("next_set_input_deferred");
             queue.byte_count += event.compute_size();
             queue.events.push((event, env.get_time()));

@@ -13,6 +13,7 @@ use super::{Job, Node};
 use crate::Violation;
 use crate::invariants::DurableState;
 use crate::network::{Packet, Payload};
+use crate::scheduler::Task;
 use crate::trace::describe_action;
 use crate::validator_sets::Membership;
 use crate::world::World;
@@ -146,11 +147,10 @@ impl Node {
                     id: *batch.get_id(),
                     is_valid: world.verify_batch(&batch, &process.membership.set.committee),
                 };
-                process.schedule_job(
-                    world.settings.max_compute_latency,
-                    Job::Report(Box::new(event)),
-                    world,
-                );
+                let latency = world.scheduler.draw_duration(world.settings.max_compute_latency);
+                let due_at = world.scheduler.get_now() + latency + process.verification_delay;
+                let task = Task::Run(self.id, self.start_count, Job::Report(Box::new(event)));
+                world.scheduler.schedule_at(due_at, task);
             }
             Action::Build(id, draft) => {
                 process.push_ledger_operation(LedgerOperation::Build(id, draft), world);

@@ -172,6 +172,12 @@ impl Node {
         }
     }
 
+    pub(crate) fn set_verification_delay(&mut self, delay: Duration) {
+        if let Some(process) = &mut self.process {
+            process.verification_delay = delay;
+        }
+    }
+
     pub(crate) fn set_behavior(&mut self, behavior: Option<Behavior>, world: &mut World) {
         if let Some(process) = &mut self.process {
             process.adversary.set_behavior(behavior.clone());

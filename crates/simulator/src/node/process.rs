@@ -31,6 +31,8 @@ pub(super) struct Process {
     pub(super) is_paused: bool,
     /// Added to the latency of each block build.
     pub(super) build_delay: Duration,
+    /// Added to the latency of each batch verification.
+    pub(super) verification_delay: Duration,
     pub(super) is_downloading: bool,
     /// After a failed write the process runs on, but nothing becomes durable again (D1).
     pub(super) has_storage_failed: bool,
@@ -100,6 +102,7 @@ impl Process {
             started_at: world.scheduler.get_now(),
             is_paused: false,
             build_delay: Duration::ZERO,
+            verification_delay: Duration::ZERO,
             is_downloading: false,
             has_storage_failed: false,
             commit_height: Height(0),

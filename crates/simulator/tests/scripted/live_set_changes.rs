@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Action, Event, Message, Phase, Record, StateRecord};
+use kiravale_consensus::{Action, Event, LinkEvent, Message, Phase, Record, StateRecord};
 use kiravale_simulator::{Disk, LinkFaults, NodeId, Payload, Violation};
 use kiravale_types::encoding::encode;
 use kiravale_types::evidence::{Evidence, Offense};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, Digest, EntryKind, Header, Incarnation, MemberId,
-    Request, ValidatorIndex, VoteKind,
+    RelayAssignment, Request, ValidatorIndex, VoteKind,
 };
 
 use crate::governance::{pass_action, wait_for_set};
@@ -158,6 +158,33 @@ fn late_validator_uses_the_input_that_arrived_early() {
     });
 }
 
+/// K491, G5: the step into the set handles all early input at once, and verifies each assignment.
+#[test]
+fn early_input_of_a_peer_has_a_bounded_event_count() {
+    run_bft(|script| {
+        script.mark_faulty(3);
+        let (relay, recipients) = (ValidatorIndex(1), [ValidatorIndex(2)].into_iter().collect());
+        let sender = script.get_consortium().validator_keys[3].get_public_key();
+        for sequence in 0..1000 {
+            let Payload::Batch(batch) = script.sign_batch(3, sequence, &[]) else { unreachable!() };
+            let assignment =
+                RelayAssignment { set_number: 1, batch: *batch.get_id(), relay, recipients };
+            let header =
+                encode(&(u8::MAX, 1_u64, recipients, script.sign(3, assignment).signature));
+            let frame = [&header[..], batch.as_bytes()].concat();
+            let input = LinkEvent::decode_lane_frame(frame.into()).unwrap();
+            script.push_event(1, Event::Link(sender, input));
+        }
+        script.run_for_ms(10)?;
+        assert_eq!(script.count_branch("next_set_input_deferred"), 512);
+
+        let action = script.prepare_rotation(0);
+        pass_action(script, action, &[0])?;
+        wait_for_set(script, &[0, 1, 2], 1)?;
+        script.require_progress(&[0, 1, 2])
+    });
+}
+
 /// G5: it has neither the last blocks of the old set nor their batches when the others leave that set.
 #[test]
 fn validator_of_the_previous_set_fetches_the_seal_from_the_next() {
@@ -175,6 +202,67 @@ fn validator_of_the_previous_set_fetches_the_seal_from_the_next() {
         wait_for_set(script, &[late], 1)?;
         assert_eq!(script.count_branch("set_entered"), 5);
         script.require_progress(&[late, 1])
+    });
+}
+
+/// K492: a full lane evicts a batch during its verification, and its owner sends it again. No result
+/// may then count in the next set, which lacks the owner's old index.
+#[test]
+fn verification_of_a_resent_batch_does_not_cross_the_seal() {
+    run_with_settings(
+        5,
+        |settings| settings.parameters.pin_bft_mode = true,
+        |script| {
+            let send_forged_batch = |script: &mut Script, start_counter, sequence| {
+                let header = BatchHeader {
+                    owner: MemberId(4),
+                    incarnation: Incarnation { rejoin_position: None, start_counter },
+                    sequence,
+                    parent: Digest::ZERO,
+                    clearance_head: Digest::ZERO,
+                };
+                let key = &script.get_consortium().validator_keys[4];
+                let batch = Batch::sign(header, &[], &Digest::ZERO, key);
+                script.push_event(1, Event::Batch(ValidatorIndex(4), batch));
+            };
+            script.mark_faulty(4);
+            script.set_verification_delay(1, Duration::from_secs(8));
+            (0..767).for_each(|sequence| send_forged_batch(script, 0, sequence));
+            send_forged_batch(script, 1, 0);
+            script.run_for_ms(1100)?;
+            [2, 1].into_iter().for_each(|counter| send_forged_batch(script, counter, 0));
+            script.run_for_ms(300)?;
+            assert_eq!(script.count_branch("batch_evicted"), 2);
+
+            script.set_verification_delay(1, Duration::ZERO);
+            script.require_progress(&[4])?;
+            pass_action(script, build_removal(script, 0), &[2])?;
+            wait_for_set(script, &[1, 2, 3, 4], 1)?;
+            assert_eq!(script.count_branch("set_entered"), 4);
+            script.run_for_ms(8000)?;
+            script.require_progress(&[1, 2, 3, 4])
+        },
+    );
+}
+
+/// K493, L4: a retired key's batch arrives again while its verification under that key is running.
+#[test]
+fn batch_of_a_retired_key_is_verified_again_after_its_stale_job() {
+    run_bft(|script| {
+        let requests = Vec::from_iter((0..1024).map(|_| script.create_request()));
+        let batch = script.sign_batch(3, 0, &requests);
+        script.set_verification_delay(1, Duration::from_secs(8));
+        script.inject_payload(3, &[1], batch.clone());
+        script.run_for_ms(50)?;
+        script.set_verification_delay(1, Duration::ZERO);
+        let action = script.prepare_rotation(3);
+        pass_action(script, action, &[0])?;
+        wait_for_set(script, &[0, 1, 2, 3], 1)?;
+
+        script.inject_payload(3, &[1], batch);
+        script.run_for_ms(500)?;
+        assert_eq!(script.count_branch("batch_invalid"), 0);
+        script.wait_until("the batch is invalid", |it| it.count_branch("batch_invalid") == 1)
     });
 }
 

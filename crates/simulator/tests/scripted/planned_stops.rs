@@ -1,11 +1,14 @@
 //! A4: a planned stop costs no timeout.
 
-use kiravale_consensus::{Event, Phase};
-use kiravale_simulator::NodeId;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use kiravale_consensus::{Event, Heartbeat, Message, Phase, TermLength};
+use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, NodeId, Violation};
 use kiravale_types::{AbortCause, Backoff, ComplaintCause, ValidatorIndex};
 
 use crate::live_set_changes::{LINK_DELAY, run_distant};
-use crate::script::{Outcome, Script, run_optimistic};
+use crate::script::{Outcome, Script, run_bft, run_optimistic};
 use crate::single_submissions::SingleSubmissions;
 
 /// Stops `node` under load for `outage_ms`, and requires that no request is lost or waits for a timeout.
@@ -84,4 +87,64 @@ fn validator_without_a_quorum_stops_at_once() {
         assert!(script.stop_node(0)?);
         Ok(())
     });
+}
+
+/// Drops every packet of the faulty `leader` but its heartbeats, which name `get_successor(recipient)` after
+/// `stop_delay_ms`. It requires that a request commits within [`COMMIT_RESUME_TIMEOUT`].
+fn commit_despite_false_stop(
+    script: &mut Script,
+    leader: NodeId,
+    stop_delay_ms: u64,
+    get_successor: impl Fn(NodeId) -> NodeId,
+) -> Outcome {
+    let heartbeats = Rc::new(RefCell::new(Vec::new()));
+    let intercepted = heartbeats.clone();
+    script.drop_packets(move |packet| {
+        if packet.source == leader
+            && let Some(&Message::Heartbeat(heartbeat)) = packet.get_message()
+        {
+            intercepted.borrow_mut().push((packet.destination, heartbeat));
+        }
+        packet.source == leader
+    });
+    let ingress = (leader + 1) % 4;
+    let key = script.submit_new_request(ingress).get_key();
+    for elapsed_ms in 0..COMMIT_RESUME_TIMEOUT.as_millis() as u64 {
+        for (voter, heartbeat) in heartbeats.take() {
+            let successor =
+                (elapsed_ms >= stop_delay_ms).then(|| ValidatorIndex(get_successor(voter) as u16));
+            let message = Message::Heartbeat(Heartbeat { successor, ..heartbeat });
+            script.inject_message(leader, &[voter], message);
+        }
+        script.run_for_ms(1)?;
+        if script.find_position(ingress, &key).is_some() {
+            return Ok(());
+        }
+    }
+    Err(Violation::Timeout("the request commits".to_owned()))
+}
+
+/// K490, B6: if each voter passed over the successor that it followed, no proposal would get a quorum.
+#[test]
+fn conflicting_successors_do_not_split_the_open_view() {
+    run_bft(|script| {
+        let leader = script.assign_roles()[3];
+        let get_successor = |voter| (voter + 1 + usize::from((voter + 1) % 4 == leader)) % 4;
+        commit_despite_false_stop(script, leader, 0, get_successor)?;
+        assert!(script.count_branch("leader_succeeded") >= 3);
+        let view = script.read_status((leader + 1) % 4).view;
+        assert_eq!(TermLength::DEFAULT.get_term(view), 2);
+        Ok(())
+    });
+}
+
+/// H4: the sequencer proposes nothing, names itself as its successor, and then proposes no handover.
+#[test]
+fn false_stop_of_a_stalling_sequencer_delays_no_commit_beyond_the_timeout() {
+    for stop_delay_ms in [0, 300, 700] {
+        run_optimistic(|script| {
+            let sequencer = script.assign_roles()[3];
+            commit_despite_false_stop(script, sequencer, stop_delay_ms, |_| sequencer)
+        });
+    }
 }

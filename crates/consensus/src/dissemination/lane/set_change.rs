@@ -36,6 +36,7 @@ impl Lanes {
 
     /// Returns whether the finished verification of `id` is one whose result must be ignored.
     pub fn finish_stale_job(&mut self, id: &BatchId) -> bool {
+        self.overdue_jobs.remove(id);
         let is_stale = self.stale_jobs.remove(id);
         self.overdue_batches.extend(is_stale.then_some(*id));
         is_stale

@@ -48,9 +48,12 @@ impl Lanes {
         }
     }
 
+    /// An id has at most one job, even if its batch is evicted and stored again, because `stale_jobs`
+    /// discards one result per id (G4).
     fn verify_locally(&mut self, env: &mut Environment, id: &BatchId, is_urgent: bool) {
         if !self.stale_jobs.contains(id)
             && let Some(batch) = self.lanes[id.owner.as_usize()].start_verification(id)
+            && env.backlog.iter_verifications().all(|running| running != *id)
         {
             env.backlog.start_job(Job::Verification(*id), env.get_time());
             env.push_action(Action::VerifyBatch { batch, is_urgent });
