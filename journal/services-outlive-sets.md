@@ -33,6 +33,8 @@ for the 8 s after the fault. 0.3.0 is a release build, and the others are dev bu
 | Three keys (f + 1), in three seals within 2 s | 3,951; 4,724; 4,496 | 0.83; 0.85; 0.74 | 981; 822; 823 | 0.25; 0.29; 0.19 |
 
 With one key, optimistic mode returned 6.4 to 6.5 s after the fault. What remains of the pause is the abort and the seal, about two round trips.
+Rotating the farthest validator instead, with the fixes below, gave a p99 of 584 and 586 ms, and gaps of 0.35 and 0.32 s. A third run,
+beside the whole test suite, gave 2,263 ms and 0.90 s, with slow commits also seconds after the seal.
 
 ## What failed
 
