@@ -20,9 +20,10 @@ from .ledger import Ledger
 from .validator_sets import SetHistory
 
 MAX_MATCH_AGE_MS = 15_000
-# The causes of a complaint that name a validator: stalled, and flagged.
-VALIDATOR_CAUSES = (3, 4)
-GOVERNANCE_CAUSE = 5
+# The causes of a complaint that name a validator: stalled, flagged, and planned stop.
+VALIDATOR_CAUSES = (3, 4, 6)
+# Those that raise no backoff: governance, and planned stop.
+PLANNED_CAUSES = (5, 6)
 BASE_EPOCH_DURATION_MS, MAX_EPOCH_DURATION_MS, BACKOFF_HALF_LIFE_MS = 500, 60_000, 600_000
 
 
@@ -80,7 +81,7 @@ def check_backoff(ledger: Ledger, findings: Findings) -> None:
         if request.kind == HANDOVER:
             handover = header
             variant, _, cause = Reader(request.payload).read_fields("BQB")
-            if (variant, cause) != (0, GOVERNANCE_CAUSE):
+            if variant != 0 or cause not in PLANNED_CAUSES:
                 level, aborted_at = current_level + 1, header.timestamp
         elif request.kind == SEAL and handover and handover.epoch == header.epoch:
             duration_ms = header.timestamp - handover.timestamp
