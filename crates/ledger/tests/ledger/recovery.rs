@@ -165,6 +165,11 @@ fn torn_last_sectors_lose_no_synced_block() {
             bytes.as_chunks_mut::<SECTOR_BYTES>().1.fill(fill_byte);
             fs::write(path, bytes).unwrap();
         }
+        // Each commit also rewrites a head slot.
+        let manifest_path = directory.path().join("manifest");
+        let mut manifest = fs::read(&manifest_path).unwrap();
+        manifest[..2 * SLOT_BYTES].fill(fill_byte);
+        fs::write(manifest_path, manifest).unwrap();
 
         let ledger = open_ledger(directory.path(), options);
         assert_contents(&ledger, &blocks);
