@@ -111,6 +111,23 @@ fn rotation_loses_no_request_and_costs_no_timeout() {
     }
 }
 
+/// K371: at some start times a set change takes two or three further message delays.
+#[test]
+#[should_panic(expected = "the highest latency is")]
+fn rotation_stays_within_eight_delays_at_any_start_time() {
+    for offset_ms in [1650, 9680, 14_060] {
+        for role in [0, 3] {
+            run_distant(4, |script| {
+                script.run_for_ms(offset_ms)?;
+                let node = script.assign_roles()[role];
+                let action = script.prepare_rotation(node);
+                assert_within_delays(change_set_under_load(script, &[0, 1, 2, 3], action)?, 8);
+                Ok(())
+            });
+        }
+    }
+}
+
 #[test]
 fn batches_outlast_shifted_indexes() {
     run_distant(6, |script| {
