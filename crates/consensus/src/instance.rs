@@ -44,6 +44,11 @@ pub(crate) trait Instance: Send {
     /// Returns whether the epoch should be committing, so that a lack of commits calls for a resend.
     fn is_work_pending(&self) -> bool;
 
+    /// Returns whether a lack of commits is a stall. No rule reads it.
+    fn is_commit_expected(&self) -> bool {
+        self.is_work_pending()
+    }
+
     /// Returns the name of the votes that the next step needs, and who has cast one.
     fn get_next_voters(&self, context: &Context) -> (&'static str, ValidatorSet);
 

@@ -14,7 +14,7 @@ impl Validator {
 
     /// Returns whether the height should be rising, or requests are refused for lack of a quorum.
     pub fn is_commit_expected(&self) -> bool {
-        self.instance.is_work_pending()
+        self.instance.is_commit_expected()
             || !self.uplink.own_lane.is_empty()
             || !self.context.env.peers.has_quorum()
             || self.context.chain.get_committed().is_set_retired
