@@ -253,3 +253,20 @@ fn adds_restarts_and_removes_validators() {
     let log = fs::read_to_string(directory.path().join("logs/validator-3.log")).unwrap();
     assert_eq!(log.matches("validator started").count(), 2, "{log}");
 }
+
+/// K357.
+#[test]
+#[should_panic(expected = "goodput collapses after the return")]
+fn goodput_holds_when_validators_return_to_slow_links() {
+    let directory = tempfile::tempdir().unwrap();
+    let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+    let workload = fs::read_to_string(format!("{workloads}/slow_link_return.toml")).unwrap();
+    let workload = workload.replace("topologies/", &format!("{workloads}/topologies/"));
+    let output = run_workload(directory.path(), &workload, &[]);
+    println!("{}", String::from_utf8_lossy(&output.stdout));
+    let report: Value =
+        serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    let [goodput, offered] =
+        ["goodput_tx_s", "offered_tx_s"].map(|key| report["phases"][4][key].as_f64().unwrap());
+    assert!(goodput > 0.9 * offered, "goodput collapses after the return: {goodput} tx/s");
+}
