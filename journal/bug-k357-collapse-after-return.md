@@ -28,7 +28,8 @@ histories are unchecked. Runs marked * were invalid, and are no benchmark figure
 | 7, as `slow_link_return.toml` | 60% | 0.48 | Stall 11.2 |
 | 4, likewise | 60% | 0.93 | Gap 1.0 |
 
-On a busy machine, ten validators at 60% had a goodput of 0.12 and a stall of 24 s. At 70%, slow processors lowered it
+On a busy machine, `slow_link_return.toml` gave 0.67 with a gap of 2.1 s, so not every run has a long pause. Its control gave 1.00.
+There, ten validators at 60% had a goodput of 0.12 and a stall of 24 s. At 70%, slow processors lowered it
 from 0.80 to 0.56. The load simulator shows no collapse (0.96 at 60%, after a crash): its links have priorities and lose nothing.
 
 ## Cause
