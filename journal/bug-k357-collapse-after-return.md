@@ -52,7 +52,7 @@ queue forms in the network, where no priority applies. `uplink_backlog_ms` was b
 
 ## Experiments that remove a part
 
-Ten validators at 65%, one figure per run. The changes were temporary switches.
+Ten validators at 65%, one figure per run. The changes were temporary switches, which [a patch](bug-k357-experiments.patch) for 5d15ba2 keeps.
 
 | Change | Goodput | Stall, s |
 |---|---|---|
