@@ -5,7 +5,7 @@ We adapted copies, and a model-made review by no author of those changes compare
 
 ## Totals
 
-There are 131 runs: each script once, and seven variants. On 2d64a7f, 128 pass, four of them after an adaptation that their first run showed to be necessary.
+There are 131 runs: each script once, and seven variants. On 0cb6c34, 128 pass.
 
 | Not passing | Reason |
 |---|---|
@@ -48,3 +48,14 @@ four rotations took 900 to 960 ms against 780, and two additions took 860 ms aga
 
 In the one slow rotation that we examined, a validator learned the new set from a peer before it had entered that set. None of eight fast rotations had that event.
 `rotation_stays_within_eight_delays_at_any_start_time` is the expected failure.
+
+## Project tests that are weaker than in 0.3.0
+
+The same review found these, and they are not restored.
+
+| Test | Change |
+|---|---|
+| K139 at a round trip of 600 ms | Its result now lies on both sides of 5 s, so its expected failure is not strict. A new case at 450 ms asserts the limit |
+| `audit verify` of unsynced blocks that are cut without a reboot | The status is 6 and no longer 1, as for a power loss. The case is removed |
+| `test_a_measured_handshake_extends_the_call_timeout`, `test_calls_on_a_retired_connection_still_count_as_transfers` | Removed with the Python client, with no successor. The Rust client's call timeout is a fixed 20 s |
+| K263 | Its simulated outage fell from 3.4 to 2.1 s with the product's constant. No run of real processes confirms that |
