@@ -130,7 +130,7 @@ impl Record {
     /// Returns the encoding as two parts to concatenate, so that a batch is not copied.
     pub fn encode(&self) -> [Bytes; 2] {
         match self {
-            Self::Batch(batch) => [Bytes::from_static(BATCH_TAG), batch.as_bytes().clone()],
+            Self::Batch(batch) => [Bytes::from_static(BATCH_TAG), batch.get_packed_bytes().clone()],
             Self::State(record) => [Bytes::from_static(STATE_TAG), encode(record).into()],
         }
     }

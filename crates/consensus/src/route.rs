@@ -76,9 +76,9 @@ impl Route {
     /// Returns the frame of `batch` on this route.
     pub fn encode_frame(self, batch: &Batch) -> Bytes {
         match self {
-            Self::Direct | Self::Answer => batch.as_bytes().clone(),
+            Self::Direct | Self::Answer => batch.get_packed_bytes().clone(),
             Self::Relay(header) => {
-                [&encode(&(RELAY_TAG, header))[..], batch.as_bytes()].concat().into()
+                [&encode(&(RELAY_TAG, header))[..], batch.get_packed_bytes()].concat().into()
             }
         }
     }

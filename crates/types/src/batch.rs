@@ -1,7 +1,10 @@
 //! Batches: the requests that one validator admitted, signed and chained on its lane (L1).
 //!
 //! The encoding is a version byte, the [`BatchHeader`], the requests and the owner's signature.
-//! The owner signs the [`BatchSummary`], so evidence (T2) need not hold the whole batch.
+//! The owner signs the [`BatchSummary`], so evidence (T2) need not hold the whole batch. Links and
+//! the vote log carry a shorter, packed encoding of the same batch.
+
+mod packing;
 
 use std::sync::Arc;
 
@@ -20,6 +23,8 @@ use crate::{
 const VERSION: u8 = 2;
 /// Releases up to 0.3.0 wrote the owner's index in its validator set as [`BatchHeader::owner`].
 const INDEXED_VERSION: u8 = 1;
+/// [`VERSION`] with packed requests.
+const PACKED_VERSION: u8 = 3;
 const SIGNATURE_BYTES: usize = 64;
 /// A run ends with the request that brings it to this length. A longer payload is detached.
 const RUN_BYTES: usize = 64 << 10;
@@ -95,6 +100,8 @@ struct BatchData {
     signature: Signature,
     requests: Vec<Request>,
     bytes: Bytes,
+    /// If present, the requests have one ledger id, and each payload matches its digest.
+    packed_bytes: Option<Bytes>,
 }
 
 /// What the owner of a batch signs.
@@ -156,52 +163,62 @@ impl Batch {
         ledger_id: &Digest,
         key: &SecretKey,
     ) -> Self {
-        let mut bytes = encode(&(VERSION, header));
         let request_bytes: usize = requests.iter().map(|request| request.as_bytes().len()).sum();
-        bytes.reserve_exact(request_bytes + SIGNATURE_BYTES);
+        let mut bytes = start_encoding(VERSION, &header, request_bytes);
         for request in requests {
             bytes.extend_from_slice(request.as_bytes());
         }
         let summary =
             BatchSummary::compute(header, requests, &bytes[bytes.len() - request_bytes..]);
-        bytes.extend_from_slice(&key.sign(&summary.get_signing_message(ledger_id)).0);
-        Self::parse_with_summary(bytes.into(), |_, _, _| summary).expect("the requests fit a batch")
+        let signature = key.sign(&summary.get_signing_message(ledger_id));
+        bytes.extend_from_slice(&signature.0);
+        let packed_bytes = packing::can_pack(requests, ledger_id).then(|| {
+            let mut packed_bytes = start_encoding(PACKED_VERSION, &header, request_bytes);
+            packing::pack_requests(requests, ledger_id, &mut packed_bytes);
+            packed_bytes.extend_from_slice(&signature.0);
+            packed_bytes.into()
+        });
+        Self::parse_unpacked(bytes.into(), packed_bytes, |_, _, _| summary)
+            .expect("the requests fit a batch")
     }
 
-    /// Parses and hashes `bytes` without a copy. The id is that of set 0 until [`Batch::bind_to_set`].
+    /// Parses and hashes either encoding. The id is that of set 0 until [`Batch::bind_to_set`].
     pub fn parse(bytes: Bytes) -> Result<Self, DecodeError> {
-        Self::parse_with_summary(bytes, BatchSummary::compute)
+        if bytes.first() != Some(&PACKED_VERSION) {
+            return Self::parse_unpacked(bytes, None, BatchSummary::compute);
+        }
+        let build_error = || DecodeError("batch has a malformed packed request".to_owned());
+        let (header, content, signature) = split_encoding(&bytes)?;
+        let packed_requests = packing::split_requests(content).ok_or_else(build_error)?;
+        let request_bytes = packed_requests.iter().map(|it| it.get_unpacked_length()).sum();
+        let mut unpacked = start_encoding(VERSION, &header, request_bytes);
+        packing::unpack_requests(&packed_requests, &mut unpacked);
+        unpacked.extend_from_slice(&signature.0);
+        let batch =
+            Self::parse_unpacked(unpacked.into(), Some(bytes.clone()), BatchSummary::compute)?;
+        let has_same_layout = (packed_requests.iter().zip(batch.get_requests()))
+            .all(|(packed, request)| packed.has_same_layout(request));
+        has_same_layout.then_some(batch).ok_or_else(build_error)
     }
 
-    fn parse_with_summary(
+    fn parse_unpacked(
         bytes: Bytes,
+        packed_bytes: Option<Bytes>,
         get_summary: impl FnOnce(BatchHeader, &[Request], &[u8]) -> BatchSummary,
     ) -> Result<Self, DecodeError> {
-        let length = bytes.len();
-        let Some((signed_bytes, signature)) =
-            bytes.split_last_chunk().filter(|_| length <= MAX_BATCH_BYTES)
-        else {
-            let range = format!("{SIGNATURE_BYTES} to {MAX_BATCH_BYTES}");
-            return Err(DecodeError(format!("batch has {length} bytes, expected {range}")));
-        };
-        let mut remainder = signed_bytes;
-        let version = u8::deserialize_reader(&mut remainder)?;
-        if version != VERSION && version != INDEXED_VERSION {
-            return Err(DecodeError(format!("batch has version {version}, expected {VERSION}")));
-        }
-        let header = BatchHeader::deserialize_reader(&mut remainder)?;
+        let (header, content, signature) = split_encoding(&bytes)?;
         let BatchHeader { owner, incarnation, sequence, .. } = header;
-        let mut input = bytes.slice_ref(remainder);
+        let mut input = bytes.slice_ref(content);
         let mut requests = Vec::new();
         while input.has_remaining() {
             let request = Request::parse_submission_prefix(&mut input);
             requests.push(request.map_err(|error| DecodeError(error.to_string()))?);
         }
-        let summary = get_summary(header, &requests, remainder);
-        let signature = Signature(*signature);
+        let summary = get_summary(header, &requests, content);
         let digest = Digest::hash_value("kiravale/batch-id/v1", &(&summary, signature));
         let id = BatchId { owner: ValidatorIndex(owner.0), incarnation, sequence, digest };
-        Ok(Self { id, data: Arc::new(BatchData { summary, signature, requests, bytes }) })
+        let data = BatchData { summary, signature, requests, bytes, packed_bytes };
+        Ok(Self { id, data: Arc::new(data) })
     }
 
     /// Returns the batch with the id that it has in `committee`, or `None` if that lacks its owner.
@@ -263,9 +280,15 @@ impl Batch {
         &self.data.requests
     }
 
-    /// Returns the whole encoding.
+    /// Returns the unpacked encoding. It is a function of the id, so quotas count its length.
     pub fn as_bytes(&self) -> &Bytes {
         &self.data.bytes
+    }
+
+    /// Returns the encoding for links and the vote log. It is never longer than [`Batch::as_bytes`],
+    /// and is that one for some invalid batches and for those that were parsed from it.
+    pub fn get_packed_bytes(&self) -> &Bytes {
+        self.data.packed_bytes.as_ref().unwrap_or(&self.data.bytes)
     }
 
     /// Returns the summary with the owner's signature, which is not verified.
@@ -327,6 +350,31 @@ impl BatchSummary {
         });
         Self { header, runs: runs.collect() }
     }
+}
+
+/// Returns the version and the header, with capacity for `request_bytes` and the signature.
+fn start_encoding(version: u8, header: &BatchHeader, request_bytes: usize) -> Vec<u8> {
+    let mut bytes = encode(&(version, header));
+    bytes.reserve_exact(request_bytes + SIGNATURE_BYTES);
+    bytes
+}
+
+/// Returns the header, the encoded requests and the signature of any version.
+fn split_encoding(bytes: &[u8]) -> Result<(BatchHeader, &[u8], Signature), DecodeError> {
+    let length = bytes.len();
+    let Some((mut remainder, signature)) =
+        bytes.split_last_chunk().filter(|_| length <= MAX_BATCH_BYTES)
+    else {
+        let range = format!("{SIGNATURE_BYTES} to {MAX_BATCH_BYTES}");
+        return Err(DecodeError(format!("batch has {length} bytes, expected {range}")));
+    };
+    let version = u8::deserialize_reader(&mut remainder)?;
+    if !(INDEXED_VERSION..=PACKED_VERSION).contains(&version) {
+        let range = format!("{INDEXED_VERSION} to {PACKED_VERSION}");
+        return Err(DecodeError(format!("batch has version {version}, expected {range}")));
+    }
+    let header = BatchHeader::deserialize_reader(&mut remainder)?;
+    Ok((header, remainder, Signature(*signature)))
 }
 
 /// Yields the requests, the bytes and the detached payload of each run.

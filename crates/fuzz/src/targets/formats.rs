@@ -45,7 +45,8 @@ impl Target for BatchTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let requests = [0, 1].map(samples::sign_request);
         let batches = [samples::sign_batch(0, &[]), samples::sign_batch(1, &requests)];
-        batches.iter().map(|batch| batch.as_bytes().to_vec()).collect()
+        let encodings = batches.iter().flat_map(|it| [it.as_bytes(), it.get_packed_bytes()]);
+        encodings.map(|bytes| bytes.to_vec()).collect()
     }
 
     fn process_input(&mut self, input: &[u8]) -> bool {
@@ -54,6 +55,10 @@ impl Target for BatchTarget {
         // Binding restores the version byte, which is not signed.
         let batch = batch.bind_to_set(&CONSORTIUM.committee).unwrap_or(batch);
         let bytes = batch.as_bytes().to_vec();
+        if batch.get_packed_bytes() != batch.as_bytes() {
+            assert!(batch.get_packed_bytes().len() < bytes.len());
+            assert_eq!(Request::find_payload_mismatch(batch.get_requests()), None);
+        }
         let is_valid = Batch::verify_each(&[batch], &CONSORTIUM.committee)[0];
         assert!(!is_valid || self.build_seeds().contains(&bytes), "a forgery verifies");
         is_valid

@@ -63,7 +63,74 @@ fn request_limits_are_inclusive() {
     assert!(Batch::parse(vec![1; MAX_BATCH_BYTES + 1].into()).is_err());
 }
 
+fn sign_requests(requests: &[Request]) -> Batch {
+    let (header, key) = (sign_batch().to_statement().body.header, &CONSORTIUM.validator_keys[1]);
+    Batch::sign(header, requests, CONSORTIUM.committee.get_ledger_id(), key)
+}
+
+#[test]
+fn batch_with_a_wrong_ledger_id_or_payload_keeps_its_id_on_a_link() {
+    let length = sign_request(0).as_bytes().len();
+    for offset in [1, length - 1] {
+        let mut bytes = sign_request(0).as_bytes().to_vec();
+        bytes[offset] ^= 1;
+        let batch = sign_requests(&[sign_request(1), Request::parse(bytes.into()).unwrap()]);
+        let received = Batch::parse(batch.get_packed_bytes().clone()).unwrap();
+        assert_eq!(received.get_id(), batch.get_id());
+        assert_eq!(Batch::verify_each(&[batch, received], &CONSORTIUM.committee), [false; 2]);
+    }
+}
+
+#[test]
+fn packed_item_whose_hints_are_a_request_is_refused() {
+    let content = TestConsortium::build_content(1, b"x");
+    let mut hidden = CONSORTIUM.sign_request(0, &content).as_bytes().to_vec();
+    *hidden.last_mut().unwrap() ^= 1;
+    let item_offset = sign_requests(&[]).as_bytes().len() - 64 + 32;
+    let mut bytes = sign_requests(&[sign_request(0)]).get_packed_bytes().to_vec();
+    bytes[item_offset + 2] |= 1 << 3;
+    hidden.insert(0, hidden.len().try_into().unwrap());
+    bytes.splice(item_offset + 4..item_offset + 4, hidden);
+    assert_eq!(Batch::parse(bytes.into()).unwrap_err().0, "batch has a malformed packed request");
+}
+
+#[test]
+fn packed_batch_that_unpacks_beyond_the_limit_is_refused() {
+    let [one, two] = [1, 2].map(|count| sign_requests(&vec![sign_request(0); count]));
+    let (prefix, remainder) = two.get_packed_bytes().split_at(one.get_packed_bytes().len() - 64);
+    let (item, signature) = remainder.split_at(remainder.len() - 64);
+    let max_count = (MAX_BATCH_BYTES - one.as_bytes().len()) / sign_request(0).as_bytes().len();
+    let parse_items =
+        |count| Batch::parse([prefix, &item.repeat(count), signature].concat().into());
+    assert_eq!(parse_items(max_count).unwrap().get_requests().len(), max_count + 1);
+    assert!(parse_items(max_count + 1).is_err());
+}
+
 proptest! {
+    #[test]
+    fn packed_batch_unpacks_to_the_same_batch(
+        shapes in prop::collection::vec((0..2_usize, 0..300_usize, any::<bool>()), 1..12),
+    ) {
+        let sign_shape = |(number, &(client, payload_bytes, has_hint))| {
+            let content = TestConsortium::build_content(number, &vec![7; payload_bytes]);
+            let request = CONSORTIUM.sign_request(client, &content);
+            if has_hint { request.add_hint(content.request_id) } else { request }
+        };
+        let batch = sign_requests(&Vec::from_iter((0..).zip(&shapes).map(sign_shape)));
+        let received = Batch::parse(batch.get_packed_bytes().clone()).unwrap();
+        prop_assert_eq!((received.get_id(), received.as_bytes()), (batch.get_id(), batch.as_bytes()));
+        let saved_bytes = batch.as_bytes().len() - received.get_packed_bytes().len();
+        prop_assert!(saved_bytes + 3 * 32 >= 91 * shapes.len());
+    }
+
+    #[test]
+    fn changed_packed_batch_is_invalid(bytes in mutate_bytes(sign_batch().get_packed_bytes())) {
+        if let Ok(batch) = Batch::parse(bytes.into()) {
+            let is_unchanged = batch.as_bytes() == sign_batch().as_bytes();
+            prop_assert_eq!(Batch::verify_each(&[batch], &CONSORTIUM.committee), [is_unchanged]);
+        }
+    }
+
     #[test]
     fn parsed_request_is_canonical(bytes in mutate_bytes(sign_request(1).as_bytes())) {
         if let Ok(request) = Request::parse(bytes.into()) {
