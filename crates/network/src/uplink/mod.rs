@@ -1,9 +1,12 @@
 //! The scheduler of a validator's uplink. Everything that the validator sends passes it.
 //!
-//! It releases bytes slightly below the link's speed, so the queue forms here, where a vote can
+//! It releases bytes slightly below the link's measured rate, so the queue forms here, where a vote can
 //! pass it, and not in the network (`journal/uplink-scheduler.md`). A sender waits for one quantum at
 //! a time, so one that cannot send delays no other. Within a [`TrafficClass`] the oldest bytes go first.
 
+mod link_meter;
+mod path_samples;
+mod rate_estimator;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -11,6 +14,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,10 +22,11 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::task::yield_to_ready_tasks;
+pub use link_meter::LinkRates;
+use link_meter::{LinkMeter, MIN_INTERVAL, SentTraffic};
+pub use path_samples::{Direction, PathSample};
 pub use stream::PacedStream;
 
-/// The rest of the link carries what the scheduler does not see, such as TCP acknowledgements.
-const LINK_UTILIZATION: f64 = 0.95;
 /// How far sending may run ahead of the pace. It covers the error of Tokio's timers, and bounds the
 /// queue in front of a vote together with [`QUANTUM_DURATION`].
 const SEND_LEAD: Duration = Duration::from_millis(3);
@@ -67,9 +72,18 @@ pub(crate) struct TurnRequest {
 }
 
 struct Shared {
-    bytes_per_s: f64,
+    /// [`LinkMeter::get_pace`].
+    bytes_per_s: AtomicU64,
+    meter: Mutex<MeterState>,
     state: Mutex<State>,
     waiter_notify: Notify,
+}
+
+struct MeterState {
+    meter: LinkMeter,
+    interval_started_at: Instant,
+    /// Each class's [`ClassState::sent_bytes`] at that time.
+    sent_bytes: [u64; TrafficClass::ALL.len()],
 }
 
 struct State {
@@ -127,8 +141,11 @@ impl TurnRequest {
 
 impl Uplink {
     pub(crate) fn new(mbit_s: NonZeroU32) -> Self {
+        let meter = LinkMeter::new(f64::from(mbit_s.get()) * 125e3);
+        let (interval_started_at, sent_bytes) = (Instant::now(), Default::default());
         Self(Arc::new(Shared {
-            bytes_per_s: f64::from(mbit_s.get()) * 125e3 * LINK_UTILIZATION,
+            bytes_per_s: AtomicU64::new(meter.get_pace() as u64),
+            meter: Mutex::new(MeterState { meter, interval_started_at, sent_bytes }),
             state: Mutex::new(State { drained_at: Instant::now(), classes: Default::default() }),
             waiter_notify: Notify::new(),
         }))
@@ -139,14 +156,48 @@ impl Uplink {
         self.0.state.lock().classes[class as usize].sent_bytes
     }
 
+    /// Returns the estimated rates of the link, which are at most the configured one.
+    pub fn get_link_rates(&self) -> LinkRates {
+        self.0.meter.lock().meter.get_rates()
+    }
+
+    /// Updates the estimate and the pace. Call it at each tick of the sessions, also with no `samples`.
+    /// Up to `fault_limit` peers may lie, and `thread_backlog` is how late the calling thread is.
+    pub fn record_path_samples(
+        &self,
+        samples: &[PathSample],
+        fault_limit: usize,
+        thread_backlog: Duration,
+    ) {
+        let MeterState { meter, interval_started_at, sent_bytes } = &mut *self.0.meter.lock();
+        samples.iter().for_each(|sample| meter.add_sample(sample));
+        let duration = interval_started_at.elapsed();
+        if duration < MIN_INTERVAL {
+            return;
+        }
+        *interval_started_at += duration;
+        let current = self.0.state.lock().classes.each_ref().map(|class| class.sent_bytes);
+        let previous = std::mem::replace(sent_bytes, current);
+        let count_bytes = |class| current[class as usize] - previous[class as usize];
+        let total_bytes = TrafficClass::ALL.into_iter().map(count_bytes).sum();
+        let control_bytes = count_bytes(TrafficClass::Control);
+        let sent = SentTraffic { duration, total_bytes, control_bytes };
+        meter.end_interval(sent, fault_limit, thread_backlog);
+        self.0.bytes_per_s.store(meter.get_pace() as u64, Ordering::Relaxed);
+    }
+
+    fn get_pace(&self) -> f64 {
+        self.0.bytes_per_s.load(Ordering::Relaxed) as f64
+    }
+
     /// Returns the most that a sender should request at once.
     pub(crate) fn get_quantum_bytes(&self) -> usize {
-        let byte_count = (self.0.bytes_per_s * QUANTUM_DURATION.as_secs_f64()) as usize;
+        let byte_count = (self.get_pace() * QUANTUM_DURATION.as_secs_f64()) as usize;
         byte_count.clamp(*QUANTUM_BYTES.start(), *QUANTUM_BYTES.end())
     }
 
     pub(crate) fn compute_duration(&self, byte_count: usize) -> Duration {
-        Duration::from_secs_f64(byte_count as f64 / self.0.bytes_per_s)
+        Duration::from_secs_f64(byte_count as f64 / self.get_pace())
     }
 
     /// Waits until the bytes of `request` may leave.
@@ -177,7 +228,7 @@ impl Uplink {
     }
 
     /// Returns `None` if the bytes may leave at once.
-    fn request_turn(&self, request: TurnRequest) -> Option<oneshot::Receiver<()>> {
+    pub(crate) fn request_turn(&self, request: TurnRequest) -> Option<oneshot::Receiver<()>> {
         let (state, now, class) = (&mut *self.0.state.lock(), Instant::now(), request.class);
         // Control frames queue only behind one another.
         let is_first = match class {

@@ -60,7 +60,7 @@ async fn control_frame_leaves_at_once_and_finds_a_short_queue_on_a_full_uplink()
 #[tokio::test(start_paused = true)]
 async fn control_frame_finds_a_queue_below_5_ms_behind_turns_of_1_ms() {
     let uplink = start_uplink();
-    let byte_count = add_tcp_headers(uplink.0.bytes_per_s as usize / 1000);
+    let byte_count = add_tcp_headers(uplink.get_pace() as usize / 1000);
     for class in [UrgentBatch, Reply, Batch, CatchUp, Read].repeat(30) {
         let uplink = uplink.clone();
         tokio::spawn(async move {
@@ -83,7 +83,7 @@ async fn require_short_queue(uplink: &Uplink, max_delay: Duration) {
 
 /// Takes 40 turns of 1 ms for bytes that were queued at `queued_at`, and returns when it got the last.
 async fn send_backlog(uplink: Uplink, queued_at: Instant) -> Instant {
-    let byte_count = uplink.0.bytes_per_s as usize / 1000;
+    let byte_count = uplink.get_pace() as usize / 1000;
     for _ in 0..40 {
         uplink.wait_for_turn(TurnRequest { class: Batch, byte_count, queued_at }).await;
     }
