@@ -13,6 +13,7 @@ use kiravale_types::{
     Vote, VoteCertificate,
 };
 
+use crate::dissemination::peers::SyncStage;
 use crate::reindexing::IndexMap;
 
 /// A control message, in the canonical encoding on the wire. Nothing in it is verified yet. The vote
@@ -99,11 +100,17 @@ pub struct Heartbeat {
     pub view: View,
     /// Its committed height.
     pub height: Height,
+    /// The timestamp of that block.
+    pub head_timestamp: Timestamp,
+    /// D5: how long ago it committed the block above the receiver's last reported height.
+    pub receiver_lag_ms: u32,
+    /// D5: whether it has fallen behind, and has not reached the live path again.
+    pub is_behind: bool,
     /// Whether it votes: it is neither starting nor rejoining.
     pub is_voting: bool,
     /// Whether it would propose a seal into optimistic mode as the leader (S3).
     pub can_seal: bool,
-    /// A4: the validator that leads instead of the sender, which is about to stop.
+    /// A4: the validator that leads instead of the sender, which is about to stop or is behind.
     pub successor: Option<ValidatorIndex>,
     /// Its rates.
     pub flow: FlowReport,
@@ -126,10 +133,18 @@ pub struct Heartbeat {
 }
 
 impl Heartbeat {
-    /// D5: returns whether the sender downloads and does not vote. It then detects no failure, and
+    pub(crate) fn get_stage(&self) -> SyncStage {
+        match (self.is_behind, self.flow.is_subscribed) {
+            (false, _) => SyncStage::Live,
+            (true, true) => SyncStage::Subscribed,
+            (true, false) => SyncStage::Downloading,
+        }
+    }
+
+    /// D5: returns whether the sender downloads and cannot vote. It then detects no failure, and
     /// leaves the bandwidth of frequent heartbeats to its download.
     pub(crate) fn is_download_only(&self) -> bool {
-        !self.is_voting && self.flow.is_downloading
+        self.flow.is_downloading && (!self.is_voting || self.get_stage() == SyncStage::Downloading)
     }
 
     pub(crate) fn reindex(&mut self, indexes: &IndexMap) {

@@ -154,7 +154,7 @@ pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 pub const PROCESSING_MARGIN: Duration = ms(100);
 /// How long leaders order only available batches, after a missed deadline.
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
-/// A validator that catches up over more blocks leaves the bandwidth of new batches to that (F4).
+/// The live path closes no gap of more blocks, even if a quorum needs the validator (D5).
 pub const SUBSCRIBED_BLOCK_COUNT: u64 = 128;
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
 pub const EVICTION_AGE: Duration = ms(1000);
@@ -299,6 +299,8 @@ pub const QUERY_INTERVAL: Duration = ms(500);
 pub const REJOIN_INTERVAL: Duration = ms(1000);
 /// How long the live path gets to reach a certified height.
 pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
+/// A validator unsubscribes from batches at this multiple of the lag at which it subscribes again.
+pub const UNSUBSCRIBE_LAG_FACTOR: u32 = 2;
 /// The first pause of batch fetches during a download. It doubles after each round of requests.
 pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
 /// How long a download may outlast its targets after a start or a long gap. It is limited, because only

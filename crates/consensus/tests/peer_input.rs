@@ -305,6 +305,9 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         epoch: Epoch(values[1]),
         view: View(values[2]),
         height: Height(values[3]),
+        head_timestamp: Timestamp(values[28]),
+        receiver_lag_ms: values[29] as u32,
+        is_behind: values[30] > 0,
         is_voting: values[4] > 0,
         flow: FlowReport {
             demand_bytes_s: values[5] as u32,

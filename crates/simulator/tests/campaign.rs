@@ -82,9 +82,8 @@ fn merged_reports_equal_the_report_of_one_campaign() {
     assert_eq!(merged, run_campaign(1..8, None, 2));
 }
 
-/// Open bug (K345): the simulated download is too slow for this gap, with link delays of up to 150 ms.
+/// K345: a gap of over 200 blocks, with link delays of up to 150 ms.
 #[test]
-#[should_panic(expected = "timeout while waiting until nodes [2, 1, 3] reach height 272")]
 fn distant_validator_catches_up_within_5_s() {
     assert_no_failure(&run_campaign(61_178..61_179, None, 1));
 }

@@ -1,12 +1,15 @@
-//! D5: decides when to download committed blocks. The target comes only from certificates.
+//! D5: decides when to download committed blocks. The target comes from a certificate, or while the
+//! validator is far behind, from the heights of f + 1 peers.
 
 use std::time::Duration;
 
-use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
+use kiravale_types::{Header, Height, ValidatorIndex, ValidatorSet};
 
 use super::block_tree::MAX_DEPTH;
+use super::lag::{compute_stage, get_confirmed_height};
 use crate::Action;
 use crate::dissemination::Environment;
+use crate::dissemination::peers::SyncStage;
 use crate::policy::{
     CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LATE_SOURCE_AGE, LIVE_PATH_TIMEOUT,
     SUBSCRIBED_BLOCK_COUNT,
@@ -40,6 +43,21 @@ impl CatchUp {
         self.is_active
     }
 
+    /// Returns whether the stage has changed. `head` is the committed header.
+    pub fn update_stage(&mut self, env: &mut Environment, head: &Header, is_voting: bool) -> bool {
+        let stage = compute_stage(env, head, is_voting);
+        let has_changed = stage != env.peers.get_stage(env.config.own_index);
+        if has_changed {
+            env.peers.set_own_stage(stage);
+            env.count_branch(match stage {
+                SyncStage::Live => "sync_stage_live",
+                SyncStage::Subscribed => "sync_stage_subscribed",
+                SyncStage::Downloading => "sync_stage_downloading",
+            });
+        }
+        has_changed
+    }
+
     pub fn poll(&mut self, env: &mut Environment, height: Height, is_voting: bool) {
         if self.deadline.is_none_or(|(earlier_target, _)| earlier_target <= height) {
             // Before it votes, a validator fetches no batch of a gap, so the live path cannot close that.
@@ -47,14 +65,19 @@ impl CatchUp {
             let deadline = (self.target_height, env.get_time() + timeout);
             self.deadline = (height < self.target_height).then_some(deadline);
         }
-        self.is_active = self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
+        let is_far_behind = env.peers.is_far_behind(env.config.own_index);
+        let confirmed_height = is_far_behind.then(|| get_confirmed_height(env));
+        let target_height = self.target_height.max(confirmed_height.unwrap_or_default());
+        self.is_active =
+            is_far_behind || self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
             env.fetcher.restart_pause(env.get_time());
         }
         // After a start, or over that many blocks, the download is certain before `LIVE_PATH_TIMEOUT` ends.
-        let missing_count = self.target_height.0.saturating_sub(height.0);
-        let is_off_live_path = !is_voting || missing_count > SUBSCRIBED_BLOCK_COUNT;
+        let missing_count = target_height.0.saturating_sub(height.0);
+        let is_off_live_path =
+            is_far_behind || !is_voting || missing_count > SUBSCRIBED_BLOCK_COUNT;
         if is_off_live_path && missing_count > 0 {
             self.continues_until = env.get_time() + DOWNLOAD_CONTINUATION;
         }
@@ -82,7 +105,7 @@ impl CatchUp {
             env.fetcher.restart_pause(env.get_time());
         }
         env.fetcher.set_downloading(has_honest_source || is_connecting, env.get_time());
-        env.fetcher.are_blocks_paused = missing_count > MAX_DEPTH;
+        env.fetcher.are_blocks_paused = is_far_behind || missing_count > MAX_DEPTH;
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
             let mut sources =
                 env.peers.sort_by_distance(peers_ahead.intersection(env.peers.get_alive()));
@@ -103,7 +126,7 @@ impl CatchUp {
             }
             if !sources.is_empty() {
                 env.count_branch("catch_up_requested");
-                env.push_action(Action::CatchUp { target_height: self.target_height, sources });
+                env.push_action(Action::CatchUp { target_height, sources });
             }
         }
     }

@@ -3,6 +3,7 @@
 
 mod block_tree;
 mod catch_up;
+mod lag;
 mod pending;
 
 use std::collections::VecDeque;

@@ -8,9 +8,7 @@ use super::Validator;
 use crate::dissemination::flow::Slack;
 use crate::dissemination::lane::needs_statements;
 use crate::instance::Context;
-use crate::policy::{
-    BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL, SUBSCRIBED_BLOCK_COUNT,
-};
+use crate::policy::{BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL};
 use crate::{FlowReport, Heartbeat, Message, Phase, Recipient, Record, StateRecord};
 
 #[derive(Default)]
@@ -25,12 +23,18 @@ impl HeartbeatTimers {
     pub fn send_heartbeats_now(&mut self) {
         self.heartbeat_at = Duration::ZERO;
     }
+
+    /// Includes the links of downloads, which otherwise carry one heartbeat per report of round trips.
+    pub fn send_reports_now(&mut self) {
+        (self.heartbeat_at, self.round_trips_at) = Default::default();
+    }
 }
 
 impl Validator {
     pub(super) fn poll_heartbeats(&mut self) {
         let Context { env, lanes, chain, switch_policy, voter, .. } = &mut self.context;
-        let is_download_only = !voter.is_enabled() && env.fetcher.selector.is_downloading;
+        let is_download_only = env.fetcher.selector.is_downloading
+            && (!voter.is_enabled() || env.peers.is_far_behind(env.config.own_index));
         if is_download_only || self.heartbeat_timers.was_download_only {
             env.peers.set_download_only(env.get_time());
         }
@@ -86,15 +90,16 @@ impl Validator {
     pub(super) fn handle_heartbeat(&mut self, from: ValidatorIndex, mut heartbeat: Heartbeat) {
         let Context { env, lanes, chain, .. } = &mut self.context;
         // The peer has stopped verifying, and got no statements about the batches that it skipped.
-        if heartbeat.flow.needs_statements
-            && env.peers.get_flow_report(from).is_some_and(|report| !report.needs_statements)
-        {
-            lanes.announce_held(env, Recipient::One(from), Duration::ZERO);
-        }
+        let lacks_statements = heartbeat.flow.needs_statements
+            && env.peers.get_flow_report(from).is_some_and(|report| !report.needs_statements);
+        let has_subscribed = env.peers.is_far_behind(from) && heartbeat.flow.is_subscribed;
         let lag = chain.compute_lag(heartbeat.height, env.get_time());
         let suspended_us = env.get_suspended_duration().as_micros() as u64;
         heartbeat.echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
         env.peers.record_heartbeat(from, heartbeat, lag, env.get_time());
+        if lacks_statements || has_subscribed {
+            lanes.announce_held(env, Recipient::One(from), Duration::ZERO);
+        }
         self.uplink.own_lane.send_window.handle_acknowledgement(env, from, &heartbeat.flow);
         self.uplink.broadcast.handle_heartbeat(env, from, &heartbeat);
         self.assist_lagging_peer(from, &heartbeat);
@@ -104,7 +109,8 @@ impl Validator {
         let Context { env, lanes, chain, switch_policy, .. } = &mut self.context;
         let summary = self.instance.get_summary();
         let saturate_rate = |rate: u64| rate.try_into().unwrap_or(u32::MAX);
-        let target_height = self.catch_up.get_target_height();
+        let receiver_height = env.peers.get_heartbeat(peer).map(|heartbeat| heartbeat.height);
+        let receiver_lag = receiver_height.map(|height| chain.compute_lag(height, env.get_time()));
         let relay_delay = env.get_congestion()
             + env.backlog.reported.uplink.max(self.uplink.forwarding.get_delay(env));
         let processed_until =
@@ -122,8 +128,7 @@ impl Validator {
             unprocessed_count,
             is_lane_dominant: env.grants.is_own_lane_dominant,
             needs_statements: needs_statements(env),
-            is_subscribed: !self.catch_up.is_active()
-                || target_height.0 <= chain.get_height().0 + SUBSCRIBED_BLOCK_COUNT,
+            is_subscribed: !env.peers.is_far_behind(env.config.own_index),
             is_downloading: env.fetcher.selector.is_downloading,
         };
         let saturate_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u32::MAX);
@@ -131,6 +136,9 @@ impl Validator {
             epoch: summary.epoch,
             view: summary.view,
             height: chain.get_height(),
+            head_timestamp: chain.get_committed().header.timestamp,
+            receiver_lag_ms: saturate_ms(receiver_lag.unwrap_or_default()),
+            is_behind: env.peers.is_behind(env.config.own_index),
             is_voting: self.recovery.get_phase() == Phase::Voting,
             can_seal: switch_policy.can_seal,
             successor: env.peers.get_successor(env.config.own_index),

@@ -28,10 +28,14 @@ impl Validator {
         env.is_stopping && (is_inactive || (own_lane.is_empty() && is_handed_over && is_announced))
     }
 
-    /// Names the healthy peer that is nearest to this validator and to a quorum.
-    pub(super) fn poll_planned_stop(&mut self) {
+    /// Names the healthy peer that is nearest to this validator and to a quorum, if this one is about to
+    /// stop or is behind (D5).
+    pub(super) fn poll_successor(&mut self) {
         let Context { env, chain, voter, .. } = &mut self.context;
-        if !env.is_stopping || voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose) {
+        if !env.is_stopping && !env.peers.is_behind(env.config.own_index) {
+            return env.peers.set_own_successor(None);
+        }
+        if voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose) {
             return;
         }
         let (peers, own_index) = (&env.peers, env.config.own_index);
@@ -45,7 +49,8 @@ impl Validator {
                 && peers.get_healthy().contains(peer)
                 && !peers.is_leaving(peer)
         };
-        if peers.get_successor(own_index).as_ref().is_some_and(is_eligible) {
+        let is_first = env.is_stopping && self.stop_announced_at.is_none();
+        if !is_first && peers.get_successor(own_index).as_ref().is_some_and(is_eligible) {
             return;
         }
         let successor =
@@ -57,11 +62,10 @@ impl Validator {
                     peers.get_round_trip(peer).as_micros() + u128::from(quorum_us),
                 )
             });
-        let is_first = self.stop_announced_at.is_none();
         if is_first || successor.as_ref().is_some_and(is_eligible) {
             env.peers.set_own_successor(successor);
-            self.stop_announced_at.get_or_insert(env.get_time());
-            self.heartbeat_timers.send_heartbeats_now();
+            self.stop_announced_at = self.stop_announced_at.or(is_first.then_some(env.get_time()));
+            self.heartbeat_timers.send_reports_now();
         }
     }
 }

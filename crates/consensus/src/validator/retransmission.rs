@@ -5,6 +5,7 @@ use std::time::Duration;
 use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, ValidatorSet, View, VoteKind};
 
 use super::Validator;
+use crate::dissemination::peers::SyncStage;
 use crate::instance::Context;
 use crate::policy::{MAX_ASSIST_INTERVAL, MAX_DOWNLOAD_ASSIST_INTERVAL, RESEND_TIMEOUT};
 use crate::{Heartbeat, Message, Recipient};
@@ -67,7 +68,7 @@ impl Validator {
             stall
         });
 
-        if is_resend_due {
+        if is_resend_due && !env.peers.is_far_behind(env.config.own_index) {
             self.context.env.count_branch("resent_on_timeout");
             self.resend_instance_messages(Recipient::All);
         }
@@ -97,6 +98,9 @@ impl Validator {
 
     /// Sends a peer that is behind the certificates that let it follow.
     pub(super) fn assist_lagging_peer(&mut self, from: ValidatorIndex, heartbeat: &Heartbeat) {
+        if heartbeat.get_stage() == SyncStage::Downloading {
+            self.retransmission.deferred_peers.insert(from);
+        }
         let is_deferral_over =
             self.retransmission.deferred_peers.contains(from) && !heartbeat.is_download_only();
         if self.resend_head(from, heartbeat) || is_deferral_over {

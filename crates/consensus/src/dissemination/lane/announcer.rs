@@ -79,6 +79,12 @@ pub(super) fn send_announcements(
     recipient: Recipient,
     entries: impl IntoIterator<Item = (BatchId, bool)>,
 ) {
+    // D5.
+    if env.peers.is_far_behind(env.config.own_index)
+        || matches!(recipient, Recipient::One(peer) if env.peers.is_far_behind(peer))
+    {
+        return;
+    }
     let announcements: Vec<_> =
         entries.into_iter().map(|(id, is_verified)| Announcement { id, is_verified }).collect();
     for chunk in announcements.chunks(MAX_ANNOUNCEMENTS_PER_MESSAGE) {

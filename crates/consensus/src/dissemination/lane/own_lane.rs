@@ -78,6 +78,8 @@ impl OwnLane {
             Some(RefusalReason::NotReady)
         } else if !env.peers.has_quorum() {
             Some(RefusalReason::NoQuorum)
+        } else if env.peers.is_behind(env.config.own_index) || env.peers.is_lag_unknown() {
+            Some(RefusalReason::NotReady)
         } else if self.queued_bytes >= get_window_bytes(&env.config) {
             Some(RefusalReason::WindowFull)
         } else {

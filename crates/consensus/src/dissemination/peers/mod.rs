@@ -16,6 +16,18 @@ use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
 use crate::reindexing::Reindexing;
 use crate::{Config, FlowReport, Heartbeat, Parameters};
 
+/// D5: how a validator follows the ledger.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SyncStage {
+    #[default]
+    Live,
+    /// It is behind, so it admits no client and leads nothing. It stores new batches while it downloads
+    /// the blocks before them.
+    Subscribed,
+    /// It is far behind, and neither receives, fetches nor announces batches.
+    Downloading,
+}
+
 pub(crate) struct Peers {
     own_index: ValidatorIndex,
     quorum: usize,
@@ -25,7 +37,7 @@ pub(crate) struct Peers {
     refreshed_at: Duration,
     /// Connected, and heard within the silence timeout. Includes this validator.
     alive: ValidatorSet,
-    /// Alive, voting, neither lagging nor faulty. Includes this validator.
+    /// Alive, voting, and not behind, lagging or faulty. Includes this validator.
     healthy: ValidatorSet,
     /// The validators whose keys the due set change retires.
     retiring: ValidatorSet,
@@ -33,6 +45,7 @@ pub(crate) struct Peers {
     quorum_since: Option<Duration>,
     /// When [`Heartbeat::is_download_only`] last held for this validator.
     download_only_at: Option<Duration>,
+    own_stage: SyncStage,
 }
 
 #[derive(Default, Clone)]
@@ -71,6 +84,7 @@ impl Peers {
             retiring: ValidatorSet::default(),
             quorum_since: None,
             download_only_at: None,
+            own_stage: SyncStage::Live,
         }
     }
 
@@ -113,7 +127,7 @@ impl Peers {
     ) {
         let successor = heartbeat.successor.filter(|it| it.as_usize() < self.peers.len());
         let peer = &mut self.peers[from.as_usize()];
-        if heartbeat.is_voting {
+        if heartbeat.is_voting || (heartbeat.is_behind && successor.is_some()) {
             peer.successor = successor;
         }
         let previous = peer.heartbeat.replace((heartbeat, now));
@@ -143,7 +157,10 @@ impl Peers {
                 continue;
             }
             self.alive.insert(index);
-            if peer.is_voting(now) && peer.lag < self.parameters.stall_timeout + excess_round_trip {
+            if peer.is_voting(now)
+                && !self.is_behind(index)
+                && peer.lag < self.parameters.stall_timeout + excess_round_trip
+            {
                 self.healthy.insert(index);
             }
         }
@@ -161,6 +178,26 @@ impl Peers {
             (time + self.get_round_trip(peer) + timeout).min(heard_at + DOWNLOAD_SILENCE_TIMEOUT)
         });
         download_deadline.unwrap_or_default().max(heard_at + timeout)
+    }
+
+    pub fn set_own_stage(&mut self, stage: SyncStage) {
+        self.own_stage = stage;
+    }
+
+    /// Returns the stage of this validator, or the last one that a peer has reported.
+    pub fn get_stage(&self, validator: ValidatorIndex) -> SyncStage {
+        if validator == self.own_index {
+            return self.own_stage;
+        }
+        self.get_heartbeat(validator).map(Heartbeat::get_stage).unwrap_or_default()
+    }
+
+    pub fn is_behind(&self, validator: ValidatorIndex) -> bool {
+        self.get_stage(validator) != SyncStage::Live
+    }
+
+    pub fn is_far_behind(&self, validator: ValidatorIndex) -> bool {
+        self.get_stage(validator) == SyncStage::Downloading
     }
 
     /// Returns [`Heartbeat::is_download_only`] of `peer`.
@@ -260,6 +297,14 @@ impl Peers {
         self.alive.len() >= self.quorum
     }
 
+    /// D5: returns whether so many heartbeats are old that the own lag is unknown, as after a partition.
+    pub fn is_lag_unknown(&self) -> bool {
+        let arrivals = self.peers.iter().filter_map(|peer| Some(peer.heartbeat.as_ref()?.1));
+        let old_arrivals =
+            arrivals.filter(|&time| time + DOWNLOAD_SILENCE_TIMEOUT < self.refreshed_at);
+        self.peers.len() - old_arrivals.count() < self.quorum
+    }
+
     pub fn get_quorum_since(&self) -> Option<Duration> {
         self.quorum_since
     }
@@ -323,7 +368,7 @@ impl Peers {
         self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_heard_at(peer)))
     }
 
-    /// A4: returns the validator that leads instead of `peer`, if that has announced a planned stop.
+    /// A4: returns the validator that leads instead of `peer`, if that is about to stop or is behind.
     pub fn get_successor(&self, peer: ValidatorIndex) -> Option<ValidatorIndex> {
         self.peers[peer.as_usize()].successor
     }
@@ -346,7 +391,7 @@ impl Peers {
         self.retiring.contains(peer) || self.retiring.contains(self.own_index)
     }
 
-    /// Returns whether the links of `peer` are about to close, by a planned stop or at a due seal.
+    /// Returns whether the links of `peer` close at a due seal, or it has a successor.
     pub fn is_leaving(&self, peer: ValidatorIndex) -> bool {
         self.retiring.contains(peer) || self.get_successor(peer).is_some()
     }

@@ -1,0 +1,69 @@
+//! D5: measures how far this validator is behind, and derives its [`SyncStage`].
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use kiravale_types::{Header, Height};
+
+use crate::Heartbeat;
+use crate::dissemination::Environment;
+use crate::dissemination::peers::SyncStage;
+use crate::dissemination::peers::select_lowest;
+use crate::policy::{SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR};
+
+/// Returns the stage that follows the current one. `head` is the committed header.
+pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -> SyncStage {
+    let (stage, lag) = (env.peers.get_stage(env.config.own_index), measure_lag(env, head));
+    let stall_timeout = env.config.parameters.stall_timeout;
+    let max_live_lag = stall_timeout / if stage == SyncStage::Live && is_voting { 1 } else { 2 };
+    if lag <= max_live_lag + env.timing.get_excess_round_trip() {
+        return SyncStage::Live;
+    }
+    // A download ends two round trips behind its source. Live traffic then slows its last part.
+    let max_subscribed_lag = (stall_timeout + 2 * env.timing.quorum_round_trip)
+        * if stage == SyncStage::Downloading { 1 } else { UNSUBSCRIBE_LAG_FACTOR };
+    let is_gap_short = get_confirmed_height(env).0 <= head.height.0 + SUBSCRIBED_BLOCK_COUNT;
+    if lag <= max_subscribed_lag || (is_gap_short && !is_quorum_committing(env)) {
+        SyncStage::Subscribed
+    } else {
+        SyncStage::Downloading
+    }
+}
+
+/// Returns a height that an honest peer has committed.
+pub(super) fn get_confirmed_height(env: &Environment) -> Height {
+    select_confirmed(env, |heartbeat| heartbeat.height)
+}
+
+/// A peer's report is a round trip old, and the span of the missing blocks includes idle time, so each
+/// is only an upper bound.
+fn measure_lag(env: &Environment, head: &Header) -> Duration {
+    select_confirmed(env, |heartbeat| {
+        let missing_count = heartbeat.height.0.saturating_sub(head.height.0);
+        // Ledger time stops while it is ahead of the clocks (R5).
+        let min_span = (env.config.parameters.min_pacing_interval / 2)
+            .saturating_mul(missing_count.try_into().unwrap_or(u32::MAX));
+        let span = heartbeat.head_timestamp.duration_since(head.timestamp).max(min_span);
+        span.min(Duration::from_millis(heartbeat.receiver_lag_ms.into()))
+    })
+}
+
+/// Returns the (f + 1)-th highest value of the peers, which is at most that of an honest one.
+fn select_confirmed<T: Ord + Copy + Default>(
+    env: &Environment,
+    get_value: impl Fn(&Heartbeat) -> T,
+) -> T {
+    let peers = env.get_committee().iter_validators();
+    let values = peers.filter_map(|peer| env.peers.get_heartbeat(peer)).map(get_value).map(Reverse);
+    select_lowest(values, env.get_committee().get_weak_quorum()).unwrap_or_default().0
+}
+
+/// Returns whether q peers vote and have a recent head.
+fn is_quorum_committing(env: &Environment) -> bool {
+    let heartbeats = env.peers.get_alive().iter().filter_map(|peer| env.peers.get_heartbeat(peer));
+    let max_age = env.config.parameters.stall_timeout + env.timing.get_excess_round_trip();
+    let is_committing = |it: &&Heartbeat| {
+        it.is_voting && it.wall_clock.duration_since(it.head_timestamp) <= max_age
+    };
+    heartbeats.filter(is_committing).count() >= env.get_committee().get_quorum()
+}
