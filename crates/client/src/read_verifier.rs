@@ -194,7 +194,7 @@ impl ReadVerifier {
             && positions.is_sorted_by(|first, second| first < second)
             && positions.iter().all(|position| (start..page_end).contains(position))
             && unknown_positions.eq(entries.iter().map(|entry| &entry.position))
-            && entries.iter().all(|entry| query.matches(&entry.request.to_envelope()));
+            && entries.iter().all(|entry| query.matches(&entry.request));
         let paths: Vec<_> = served.iter().map(|entry| entry.merkle_path.clone()).collect();
         let search = ServedSearch {
             query,

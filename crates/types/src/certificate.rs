@@ -146,7 +146,15 @@ impl CommitCertificate {
         &self,
         known: Arc<Committee>,
     ) -> Result<Arc<Committee>, CertificateError> {
-        (0..).zip(&self.set_changes).try_fold(known, |committee, (index, change)| {
+        Self::apply_set_changes(&self.set_changes, known)
+    }
+
+    /// Like [`CommitCertificate::extend_committee`], for any `set_changes` from the first.
+    pub(crate) fn apply_set_changes(
+        set_changes: &[Self],
+        known: Arc<Committee>,
+    ) -> Result<Arc<Committee>, CertificateError> {
+        (0..).zip(set_changes).try_fold(known, |committee, (index, change)| {
             let next = match index < committee.get_number() {
                 true => change.verify_entry(&committee).ok().map(|()| committee),
                 false => committee.apply_change(change).ok(),
@@ -171,6 +179,13 @@ impl CommitCertificate {
 
     /// Like [`CommitCertificate::verify`], but only for version 1.
     pub(crate) fn verify_entry(&self, committee: &Committee) -> Result<(), CertificateError> {
+        self.verify_request(committee)?;
+        self.head.verify(committee)?;
+        self.verify_inclusion()
+    }
+
+    /// Verifies that the version is 1, and the payload and the client's signature.
+    pub(crate) fn verify_request(&self, committee: &Committee) -> Result<(), CertificateError> {
         if self.version != Self::VERSION
             || self.member.is_some()
             || !self.member_proof.is_empty()
@@ -178,9 +193,7 @@ impl CommitCertificate {
         {
             return Err(CertificateError::Version(self.version));
         }
-        self.entry.request.verify(committee.get_ledger_id())?;
-        self.head.verify(committee)?;
-        self.verify_inclusion()
+        Ok(self.entry.request.verify(committee.get_ledger_id())?)
     }
 
     /// Verifies the Merkle path alone, for a caller that has verified the head and the payload.

@@ -121,6 +121,12 @@ impl Committee {
         members.find(|member| member.name == name).map(|member| member.id)
     }
 
+    /// Returns the name of the member `id`, or `#ID` if neither this set nor an earlier one has it.
+    pub fn format_member(&self, id: MemberId) -> String {
+        let mut members = self.iter_sets().flat_map(|set| &set.validators);
+        members.find(|it| it.id == id).map_or_else(|| format!("#{id}"), |it| it.name.clone())
+    }
+
     /// Returns the number of members of this set and the earlier ones. Their ids are below it.
     pub fn get_member_id_count(&self) -> usize {
         self.member_indexes.len()

@@ -128,6 +128,22 @@ impl TestConsortium {
             .expect("the content is within the limits")
     }
 
+    /// Like [`TestConsortium::sign_request`], with the stream `updates`.
+    pub fn sign_updates(
+        &self,
+        client_index: usize,
+        content: &RequestContent,
+        updates: &[crate::stream::StreamUpdate],
+    ) -> Request {
+        let plain = self.sign_request(client_index, content);
+        let streams =
+            crate::stream::StreamUpdate::resolve_all(updates, &self.committee, &plain.get_key());
+        let streams = streams.expect("the updates are valid");
+        let envelope = crate::Envelope { streams, ..plain.to_envelope() };
+        let signature = self.client_keys[client_index].sign(&envelope.get_signing_message());
+        Request::assemble(&envelope, &signature, &content.payload).expect("the updates are valid")
+    }
+
     /// Signs `body` as validator `signer`.
     pub fn sign<T: Signable>(&self, body: T, signer: ValidatorIndex) -> Signed<T> {
         let key = &self.validator_keys[signer.as_usize()];

@@ -54,6 +54,10 @@ define_counter!(
     /// The index of an entry in the ledger and of its leaf in the Merkle tree, from 0.
     Position
 );
+define_counter!(
+    /// The number of records of a stream.
+    StreamVersion
+);
 define_integer!(
     /// The index of a validator in one validator set.
     ValidatorIndex,
@@ -125,6 +129,8 @@ impl RequestId {
     const LABEL_MARKER: [u8; 5] = *b"labl\xff";
     /// Bytes 9 to 11 of a link.
     const LINK_MARKER: [u8; 3] = *b"lnk";
+    /// The [link hash](RequestId::get_link_hash) of every rejection, and of no record.
+    pub const REJECTION_LINK_HASH: [u8; 8] = [0; 8];
 
     /// Returns a label with 88 bits of `bytes`. As an `after`, a label names no request (R1).
     pub fn new_label(mut bytes: [u8; 16]) -> Self {
@@ -140,7 +146,15 @@ impl RequestId {
     /// Returns the *link* to the request with `request_id` and `after`: a label with 64 bits of their
     /// hash. As an `after`, it requires an entry with both values (R1).
     pub fn new_link(request_id: Self, after: Option<Self>) -> Self {
-        Self::encode_link(&crate::Digest::hash_value("kiravale/link/v1", &(request_id, after)))
+        let digest = crate::Digest::hash_value("kiravale/link/v1", &(request_id, after));
+        let mut link = Self::encode_link(&digest);
+        link.0[0] |= u8::from(link.get_link_hash() == Self::REJECTION_LINK_HASH);
+        link
+    }
+
+    /// Returns the link to any rejection. No entry satisfies it.
+    pub fn new_rejection_link() -> Self {
+        Self::encode_link(&crate::Digest::ZERO)
     }
 
     /// Returns the *exclusion* of two or more `request_ids`, which has the form of a link. As an

@@ -33,6 +33,7 @@ pub mod row_content;
 mod signature_batch;
 mod signed;
 pub mod status;
+pub mod stream;
 mod system_entry;
 pub mod text_file;
 mod token_bucket;
@@ -54,7 +55,7 @@ pub use generational_cache::GenerationalCache;
 pub use genesis::{Auditor, Genesis, GenesisError, Member, ValidatorDescriptor};
 pub use governance::{Addresses, Registry, Role, ValidatorSetHistory};
 pub use identifiers::{
-    Epoch, Height, MemberId, Position, RequestId, Timestamp, ValidatorIndex, View,
+    Epoch, Height, MemberId, Position, RequestId, StreamVersion, Timestamp, ValidatorIndex, View,
 };
 pub use keys::{PublicKey, RandomizedKey, SecretKey, Signature};
 pub use position_range::PositionRange;

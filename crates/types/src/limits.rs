@@ -10,8 +10,12 @@ pub const MAX_REGISTERED_KEY_COUNT: usize = 100_000;
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 10;
 /// Largest `trade_id`, in UTF-8 bytes.
 pub const MAX_TRADE_ID_BYTES: usize = 128;
-/// Upper bound of one encoded request: envelope, signature and payload.
-pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + 512;
+/// Upper bound of one encoded request: envelope, signature, stream outcome and payload.
+pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + 2048;
+/// The most streams that one record updates.
+pub const MAX_STREAM_UPDATE_COUNT: usize = 8;
+/// The most members in the list of a stream's writers.
+pub const MAX_STREAM_WRITER_COUNT: usize = 16;
 /// The most hints of one request.
 pub const MAX_HINT_COUNT: usize = 8;
 /// The most exclusions of one member that a block checks (R1). Each takes a look-up per hint.

@@ -4,17 +4,20 @@
 //! served byte and equal the Merkle leaves for certified history. So an honest server signs hashes
 //! that it already has, and a false receipt proves the fault without the entries, in a few KiB.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode;
 use crate::limits::MAX_RECEIPT_BYTES;
+use crate::stream::{StreamId, StreamOutcome};
 use crate::{
     CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, EntryKind,
-    Envelope, Height, Position, PublicKey, RequestId, RequestKey, SecretKey, Signable, Signature,
-    Timestamp, merkle,
+    Envelope, Height, Position, PublicKey, Request, RequestId, RequestKey, SecretKey, Signable,
+    Signature, Timestamp, merkle,
 };
 
 /// The first byte of the served leaf of an entry whose payload does not match its envelope.
@@ -106,6 +109,8 @@ pub enum SearchQuery {
         /// The id.
         request_id: RequestId,
     },
+    /// The records that made a version of this stream.
+    Stream(StreamId),
 }
 
 /// A receipt with its server's signature. It names the signer by key, so that it needs no
@@ -122,7 +127,7 @@ pub struct SignedReceipt {
 }
 
 /// A commit certificate without the payload, which could exceed the size limit of evidence.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct OmittedEntry {
@@ -131,6 +136,10 @@ pub struct OmittedEntry {
     pub timestamp: Timestamp,
     pub envelope: Envelope,
     pub signature: Signature,
+    /// Present, also in the binary form, exactly if `envelope` has stream updates.
+    #[borsh(serialize_with = "serialize_outcome")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<StreamOutcome>,
     pub merkle_path: Vec<Digest>,
     pub head: Arc<CertifiedHead>,
 }
@@ -177,7 +186,7 @@ pub fn hash_served_entries(entries: &[Entry]) -> Vec<Digest> {
     let payload_digests = Digest::hash_messages(payloads);
     let mut leaves = Entry::compute_leaf_hashes(entries);
     for ((leaf, entry), digest) in leaves.iter_mut().zip(entries).zip(payload_digests) {
-        if digest != entry.request.get_payload_digest() {
+        if !entry.request.matches_payload_digest(&digest) {
             *leaf = Digest::hash_parts(&[&[PAYLOAD_MISMATCH_PREFIX], &leaf.0, &digest.0]);
         }
     }
@@ -258,13 +267,19 @@ impl ServedSearch {
 }
 
 impl SearchQuery {
-    /// Returns whether a search must find the entry with `envelope`, whatever its signer's member.
-    pub fn matches(&self, envelope: &Envelope) -> bool {
-        self.matches_with_member(envelope, None)
+    /// Returns whether a search must find `entry`, whatever its signer's member.
+    pub fn matches(&self, entry: &Request) -> bool {
+        self.matches_with_member(&entry.to_envelope(), entry.get_stream_outcome().as_ref(), None)
     }
 
-    fn matches_with_member(&self, envelope: &Envelope, signer_member: Option<&str>) -> bool {
-        let Envelope { client, request_id, kind, trade_id, .. } = envelope;
+    /// A look-up of a request finds its rejection, which is its outcome. No other search lists one.
+    fn matches_with_member(
+        &self,
+        envelope: &Envelope,
+        outcome: Option<&StreamOutcome>,
+        signer_member: Option<&str>,
+    ) -> bool {
+        let Envelope { ledger_id, client, request_id, kind, trade_id, streams, .. } = envelope;
         match self {
             Self::Governance => matches!(kind, EntryKind::Governance | EntryKind::SetChange),
             _ if kind.is_system() => false,
@@ -272,7 +287,9 @@ impl SearchQuery {
             Self::MemberRequest { member, request_id: expected } => {
                 signer_member == Some(member) && expected == request_id
             }
+            _ if matches!(outcome, Some(StreamOutcome::Rejected(_))) => false,
             Self::Trade(expected) => expected == trade_id,
+            Self::Stream(id) => streams.iter().any(|it| it.compute_stream_id(ledger_id) == *id),
         }
     }
 }
@@ -294,21 +311,46 @@ impl From<&CommitCertificate> for OmittedEntry {
             timestamp: entry.timestamp,
             envelope: entry.request.to_envelope(),
             signature: entry.request.get_signature(),
+            outcome: entry.request.get_stream_outcome(),
             merkle_path: merkle_path.clone(),
             head: head.clone(),
         }
     }
 }
 
+fn serialize_outcome(
+    outcome: &Option<StreamOutcome>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    outcome.iter().try_for_each(|outcome| BorshSerialize::serialize(outcome, writer))
+}
+
+impl BorshDeserialize for OmittedEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (position, height, timestamp) = BorshDeserialize::deserialize_reader(reader)?;
+        let (envelope, signature) = <(Envelope, _)>::deserialize_reader(reader)?;
+        let outcome = (!envelope.streams.is_empty())
+            .then(|| StreamOutcome::deserialize_reader(reader))
+            .transpose()?;
+        let (merkle_path, head) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { position, height, timestamp, envelope, signature, outcome, merkle_path, head })
+    }
+}
+
 impl OmittedEntry {
     /// Returns whether `search` should list this entry and does not. It verifies no vote.
     fn is_omitted_from(&self, search: &ServedSearch, signer_member: Option<&str>) -> bool {
-        let signed_envelope = [&self.envelope.to_bytes()[..], &self.signature.0].concat();
+        let outcome = self.outcome.as_ref().map(encode).unwrap_or_default();
+        let signed_envelope = [&self.envelope.to_bytes()[..], &self.signature.0, &outcome].concat();
         let leaf = Entry::hash_envelope(self.height, self.timestamp, &signed_envelope);
         let (path, header) = (&self.merkle_path, &self.head.header);
         (search.start..search.end).contains(&self.position)
             && !search.positions.contains(&self.position)
-            && search.query.matches_with_member(&self.envelope, signer_member)
+            && search.query.matches_with_member(
+                &self.envelope,
+                self.outcome.as_ref(),
+                signer_member,
+            )
             && merkle::verify_inclusion_proof(
                 leaf,
                 self.position.0,

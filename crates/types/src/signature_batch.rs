@@ -28,6 +28,8 @@ struct Item {
     signature: Signature,
     domain: &'static str,
     body: Range<usize>,
+    /// Whether it shares the result of the previous item.
+    is_extension: bool,
 }
 
 impl SignatureBatch {
@@ -46,7 +48,20 @@ impl SignatureBatch {
             signature: *signature,
             domain,
             body: start..self.bodies.len(),
+            is_extension: false,
         });
+    }
+
+    /// Adds a signature without which the last pushed one counts as invalid.
+    pub(crate) fn extend_last(
+        &mut self,
+        key: &PublicKey,
+        domain: &'static str,
+        body: &[u8],
+        signature: &Signature,
+    ) {
+        self.push(key, domain, body, signature);
+        self.items.last_mut().expect("an item was pushed").is_extension = true;
     }
 
     /// Returns the number of signatures.
@@ -71,12 +86,11 @@ impl SignatureBatch {
         }
     }
 
-    /// Returns the validity of each signature, in insertion order.
+    /// Returns the validity of each pushed signature, in insertion order.
     pub fn verify_each(&self) -> Vec<bool> {
-        if self.verify_all() {
-            return vec![true; self.len()];
-        }
-        self.items.iter().map(|item| self.verify_single(item)).collect()
+        let is_all_valid = self.verify_all();
+        let groups = self.items.chunk_by(|_, next| next.is_extension);
+        groups.map(|group| is_all_valid || group.iter().all(|it| self.verify_single(it))).collect()
     }
 
     fn get_body(&self, item: &Item) -> &[u8] {

@@ -102,6 +102,7 @@ impl RequestGenerator {
         let mut payload = vec![0; arrival.payload_bytes as usize];
         rng.fill_bytes(&mut payload);
         let envelope = Envelope {
+            streams: Vec::new(),
             ledger_id,
             client,
             request_id,

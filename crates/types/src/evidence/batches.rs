@@ -57,10 +57,11 @@ impl InvalidBatch {
             Some(digest) if is_detached => digest,
             _ => Digest::hash_bytes(request.get_payload()),
         };
-        let envelope = request.to_envelope();
-        let is_valid = envelope.ledger_id == evidence.ledger_id
-            && envelope.payload_digest == payload_digest
-            && envelope.client.verify(&envelope.get_signing_message(), &request.get_signature());
+        let mut signatures = SignatureBatch::default();
+        request.queue_signatures(&mut signatures);
+        let is_valid = request.get_ledger_id() == evidence.ledger_id
+            && request.get_payload_digest() == payload_digest
+            && signatures.verify_all();
         require_offense(!is_valid, "the request is valid")
     }
 

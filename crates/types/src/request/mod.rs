@@ -4,7 +4,7 @@
 //!
 //! | Offset | Bytes | Field |
 //! |---|---|---|
-//! | 0 | 1 | version |
+//! | 0 | 1 | version: 1, or 3 with stream updates |
 //! | 1 | 32 | ledger id |
 //! | 33 | 32 | client public key |
 //! | 65 | 16 | request id |
@@ -14,8 +14,10 @@
 //! | 94 | 32 | payload SHA-256 |
 //! | 126 | 1 or 17 | 0, or 1 and `after` |
 //! | | 1 + length | `trade_id` |
+//! | | | in version 3, a count and the updates |
 //! | | 64 | signature |
-//! | | payload length | payload |
+//! | | | in version 3, the [`StreamOutcome`] |
+//! | | payload length | payload, except in a rejection |
 //!
 //! In a submission or a batch, a *hint* may precede it: the byte 2, and the id of the request that
 //! the [link](RequestId::new_link) in `after` hashes. It is not signed, and no entry has one. An
@@ -23,9 +25,11 @@
 
 mod envelope;
 mod json;
+mod streams;
 mod trade_id;
 
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -34,13 +38,18 @@ use serde::{Deserialize, Serialize};
 pub use self::envelope::{Envelope, RequestContent};
 use self::json::RequestJson;
 pub use self::trade_id::{TradeIdError, check_trade_id};
-use crate::limits::{MAX_HINT_COUNT, MAX_PAYLOAD_BYTES, MAX_TRADE_ID_BYTES};
+use crate::limits::{
+    MAX_HINT_COUNT, MAX_PAYLOAD_BYTES, MAX_STREAM_UPDATE_COUNT, MAX_TRADE_ID_BYTES,
+};
+use crate::stream::{EnvelopeUpdate, NAME_PROOF_DOMAIN, StreamOutcome, encode_name_statement};
 use crate::{Digest, PublicKey, RequestId, SecretKey, Signature, SignatureBatch, Timestamp};
 
 const VERSION: u8 = 1;
 const HINT_TAG: u8 = 2;
+const STREAM_VERSION: u8 = 3;
 const HINT_BYTES: usize = 17;
 const DOMAIN: &str = "kiravale/request/v1";
+const STREAM_DOMAIN: &str = "kiravale/request/v3";
 const LEDGER_ID_OFFSET: usize = 1;
 const CLIENT_OFFSET: usize = 33;
 const REQUEST_ID_OFFSET: usize = 65;
@@ -59,6 +68,7 @@ pub struct Request {
     bytes: Bytes,
     hint_length: u8,
     envelope_length: u16,
+    payload_offset: u16,
     kind: EntryKind,
 }
 
@@ -107,6 +117,8 @@ pub enum EntryKind {
     Governance = 132,
     /// The end of a validator set (B8). The payload is a [`crate::governance::SetChange`].
     SetChange = 133,
+    /// A request that failed a condition of a stream (R6). Its envelope has the kind of the request.
+    Rejection = 134,
 }
 
 /// Why a request is malformed or invalid.
@@ -117,7 +129,7 @@ pub enum RequestError {
     Truncated,
     #[error("request has {0} trailing bytes")]
     TrailingBytes(usize),
-    #[error("unsupported request version {0}, expected {VERSION}")]
+    #[error("unsupported request version {0}, expected {VERSION} or {STREAM_VERSION}")]
     Version(u8),
     #[error("request field `{0}` has an invalid encoding")]
     Field(&'static str),
@@ -145,6 +157,10 @@ impl EntryKind {
         self as u8 >= 128
     }
 
+    fn is_valid_in_envelope(self, has_updates: bool) -> bool {
+        self != Self::Rejection && !(has_updates && self.is_system())
+    }
+
     /// Applies [`check_trade_id`] to a new entry of this kind. System entries belong to no trade.
     pub fn check_trade_id(self, trade_id: &str) -> Result<(), RequestError> {
         if self.is_system() { Ok(()) } else { Ok(check_trade_id(trade_id)?) }
@@ -168,13 +184,33 @@ impl Request {
         signature: &Signature,
         payload: &[u8],
     ) -> Result<Self, RequestError> {
+        Self::assemble_entry(envelope, signature, &StreamOutcome::Pending, payload)
+    }
+
+    fn assemble_entry(
+        envelope: &Envelope,
+        signature: &Signature,
+        outcome: &StreamOutcome,
+        payload: &[u8],
+    ) -> Result<Self, RequestError> {
         check_lengths(envelope.trade_id.len(), payload.len())?;
-        if envelope.payload_length as usize != payload.len() {
+        let update_count = envelope.streams.len();
+        if update_count > MAX_STREAM_UPDATE_COUNT {
+            return Err(RequestError::Field("streams"));
+        }
+        let is_rejection = matches!(outcome, StreamOutcome::Rejected(_));
+        if !is_rejection && envelope.payload_length as usize != payload.len() {
             return Err(RequestError::PayloadMismatch);
         }
-        let mut bytes = Vec::with_capacity(256 + envelope.trade_id.len() + payload.len());
+        let capacity = 256 + size_of_val(&envelope.streams[..]) + envelope.trade_id.len();
+        let mut bytes = Vec::with_capacity(capacity + payload.len());
         envelope.write_to(&mut bytes);
         bytes.extend_from_slice(&signature.0);
+        if update_count > 0 {
+            BorshSerialize::serialize(outcome, &mut bytes).expect("writing to a Vec cannot fail");
+        } else if *outcome != StreamOutcome::Pending {
+            return Err(RequestError::Field("outcome"));
+        }
         bytes.extend_from_slice(payload);
         Self::parse(bytes.into())
     }
@@ -185,22 +221,31 @@ impl Request {
         check_end(&bytes).map(|()| request)
     }
 
-    /// Like [`Request::parse`], but accepts a hint.
+    /// Like [`Request::parse`], but accepts a hint, and no stream outcome other than `Pending`.
     pub fn parse_submission(mut bytes: Bytes) -> Result<Self, RequestError> {
         let request = Self::parse_submission_prefix(&mut bytes)?;
         check_end(&bytes).map(|()| request)
     }
 
-    /// Like [`Request::parse_prefix`], but accepts a hint.
+    /// Like [`Request::parse_prefix`], with the rules of [`Request::parse_submission`].
     pub fn parse_submission_prefix(input: &mut Bytes) -> Result<Self, RequestError> {
         let tags = input.iter().step_by(HINT_BYTES).take(MAX_HINT_COUNT);
         let hint_length = HINT_BYTES * tags.take_while(|&&tag| tag == HINT_TAG).count();
-        if hint_length == 0 || input.get(hint_length) != Some(&VERSION) {
-            return Self::parse_prefix(input);
+        if hint_length == 0 || !matches!(input.get(hint_length), Some(&(VERSION | STREAM_VERSION)))
+        {
+            return Self::parse_prefix(input)?.check_pending();
         }
-        let request = Self::parse_prefix(&mut input.slice(hint_length..))?;
+        let request = Self::parse_prefix(&mut input.slice(hint_length..))?.check_pending()?;
         let bytes = input.split_to(hint_length + request.bytes.len());
         Ok(Self { bytes, hint_length: hint_length as u8, ..request })
+    }
+
+    fn check_pending(self) -> Result<Self, RequestError> {
+        match self.get_stream_outcome() {
+            None => Ok(self),
+            Some(StreamOutcome::Pending) => Err(RequestError::Version(STREAM_VERSION)),
+            Some(_) => Err(RequestError::Field("outcome")),
+        }
     }
 
     /// Returns this request with `predecessor_id` as its hint.
@@ -225,7 +270,7 @@ impl Request {
     /// Parses one request from the start of `input` without a copy, and advances `input`.
     pub fn parse_prefix(input: &mut Bytes) -> Result<Self, RequestError> {
         let get_byte = |offset: usize| input.get(offset).copied().ok_or(RequestError::Truncated);
-        if get_byte(0)? != VERSION {
+        if !matches!(get_byte(0)?, VERSION | STREAM_VERSION) {
             return Err(RequestError::Version(input[0]));
         }
         let trade_id_offset = match get_byte(AFTER_OFFSET)? {
@@ -236,29 +281,44 @@ impl Request {
         let trade_id_length = usize::from(get_byte(trade_id_offset - 1)?);
         let payload_length = u32::from_le_bytes(read_array(input, PAYLOAD_LENGTH_OFFSET)) as usize;
         check_lengths(trade_id_length, payload_length)?;
-        let kind = EntryKind::try_from_slice(&input[KIND_OFFSET..=KIND_OFFSET])
-            .map_err(|_| RequestError::Field("kind"))?;
-        let envelope_length = trade_id_offset + trade_id_length;
-        let length = envelope_length + SIGNATURE_BYTES + payload_length;
+        let has_updates = input[0] == STREAM_VERSION;
+        let mut kind = (EntryKind::try_from_slice(&input[KIND_OFFSET..=KIND_OFFSET]).ok())
+            .filter(|kind| kind.is_valid_in_envelope(has_updates))
+            .ok_or(RequestError::Field("kind"))?;
+        let trade_id_end = trade_id_offset + trade_id_length;
+        let (update_bytes, outcome_bytes, is_rejection) = match has_updates {
+            true => streams::parse_stream_fields(
+                input.get(trade_id_end..).ok_or(RequestError::Truncated)?,
+                &Digest(read_array(input, LEDGER_ID_OFFSET)),
+            )?,
+            false => (0, 0, false),
+        };
+        let envelope_length = trade_id_end + update_bytes;
+        let payload_offset = envelope_length + SIGNATURE_BYTES + outcome_bytes;
+        let mut length = payload_offset + payload_length;
+        if is_rejection {
+            (kind, length) = (EntryKind::Rejection, payload_offset);
+        }
         if input.len() < length {
             return Err(RequestError::Truncated);
         }
-        if str::from_utf8(&input[trade_id_offset..envelope_length]).is_err() {
+        if str::from_utf8(&input[trade_id_offset..trade_id_end]).is_err() {
             return Err(RequestError::Field("trade_id"));
         }
         let bytes = input.split_to(length);
-        Ok(Self { bytes, hint_length: 0, envelope_length: envelope_length as u16, kind })
+        let (envelope_length, payload_offset) = (envelope_length as u16, payload_offset as u16);
+        Ok(Self { bytes, hint_length: 0, envelope_length, payload_offset, kind })
     }
 
-    /// Verifies the ledger id, the payload digest and the signature.
+    /// Verifies the ledger id, the payload digest, the signature and the name proofs.
     pub fn verify(&self, ledger_id: &Digest) -> Result<(), RequestError> {
         let mut signatures = SignatureBatch::default();
         self.queue_verification(ledger_id, &mut signatures)?;
         if signatures.verify_all() { Ok(()) } else { Err(RequestError::Signature) }
     }
 
-    /// Verifies the ledger id and the payload digest, and on success adds the signature to
-    /// `signatures`.
+    /// Verifies the ledger id and the payload digest, and on success adds the signature and any
+    /// name proofs to `signatures`.
     pub fn queue_verification(
         &self,
         ledger_id: &Digest,
@@ -268,17 +328,36 @@ impl Request {
             return Err(RequestError::OtherLedger(self.get_ledger_id()));
         }
         self.verify_payload()?;
-        let (envelope, signature) =
-            self.get_signed_envelope().split_at(self.envelope_length.into());
-        signatures.push(&self.get_client(), DOMAIN, envelope, &Signature(read_array(signature, 0)));
+        self.queue_signatures(signatures);
         Ok(())
+    }
+
+    pub(crate) fn queue_signatures(&self, signatures: &mut SignatureBatch) {
+        let domain = if self.has_updates() { STREAM_DOMAIN } else { DOMAIN };
+        signatures.push(
+            &self.get_client(),
+            domain,
+            self.get_envelope_bytes(),
+            &self.get_signature(),
+        );
+        for EnvelopeUpdate { name_key, name_proof, .. } in self.iter_updates() {
+            if let Some(proof) = name_proof {
+                let statement = encode_name_statement(&self.get_ledger_id(), &self.get_key());
+                signatures.extend_last(&name_key, NAME_PROOF_DOMAIN, &statement, &proof);
+            }
+        }
     }
 
     /// Verifies the payload against the digest in the envelope. A leaf covers only the envelope,
     /// so every reader of certified entries must call this.
     pub fn verify_payload(&self) -> Result<(), RequestError> {
-        let is_match = Digest::hash_bytes(self.get_payload()) == self.get_payload_digest();
+        let is_match = self.matches_payload_digest(&Digest::hash_bytes(self.get_payload()));
         if is_match { Ok(()) } else { Err(RequestError::PayloadMismatch) }
+    }
+
+    /// Like [`Request::verify_payload`], from the payload's `digest`. A rejection has no payload.
+    pub fn matches_payload_digest(&self, digest: &Digest) -> bool {
+        *digest == self.get_payload_digest() || self.kind == EntryKind::Rejection
     }
 
     /// Returns the index of the first of `requests` that fails [`Request::verify_payload`].
@@ -287,15 +366,17 @@ impl Request {
         requests
             .iter()
             .zip(digests)
-            .position(|(request, digest)| request.get_payload_digest() != digest)
+            .position(|(request, digest)| !request.matches_payload_digest(&digest))
     }
 
     /// Returns whether `other`, which has the same id and member, is a retry and not a conflict
     /// (R2). `expires_at` and `after` only say when a request may commit, and may differ.
     pub fn has_same_content(&self, other: &Self) -> bool {
-        self.kind == other.kind
+        self.get_envelope_kind() == other.get_envelope_kind()
             && self.get_trade_id() == other.get_trade_id()
             && self.get_payload_digest() == other.get_payload_digest()
+            && (self.iter_updates().map(EnvelopeUpdate::strip_proof))
+                .eq(other.iter_updates().map(EnvelopeUpdate::strip_proof))
     }
 
     /// Returns the whole encoding, with the hint.
@@ -307,14 +388,18 @@ impl Request {
         &self.bytes[self.hint_length.into()..]
     }
 
-    /// Returns the encoded envelope and the signature: the part that a leaf covers.
-    pub fn get_signed_envelope(&self) -> &[u8] {
-        &self.get_entry_bytes()[..usize::from(self.envelope_length) + SIGNATURE_BYTES]
+    fn get_envelope_bytes(&self) -> &[u8] {
+        &self.get_entry_bytes()[..self.envelope_length.into()]
     }
 
-    /// Returns the payload.
+    /// Returns the encoded envelope, the signature and any stream outcome: the part that a leaf covers.
+    pub fn get_signed_envelope(&self) -> &[u8] {
+        &self.get_entry_bytes()[..self.payload_offset.into()]
+    }
+
+    /// Returns the payload. That of a rejection is empty.
     pub fn get_payload(&self) -> &[u8] {
-        &self.get_entry_bytes()[usize::from(self.envelope_length) + SIGNATURE_BYTES..]
+        &self.get_entry_bytes()[self.payload_offset.into()..]
     }
 
     /// Returns the deduplication key.
@@ -370,19 +455,32 @@ impl Request {
 
     /// Returns the [link](RequestId::new_link) to this request.
     pub fn compute_link(&self) -> RequestId {
-        RequestId::new_link(self.get_key().request_id, self.get_after())
+        match self.kind {
+            EntryKind::Rejection => RequestId::new_rejection_link(),
+            _ => RequestId::new_link(self.get_key().request_id, self.get_after()),
+        }
     }
 
-    /// Returns [`Envelope::kind`].
+    /// Returns [`Envelope::kind`], also for a rejection.
+    pub fn get_envelope_kind(&self) -> EntryKind {
+        let byte = &self.get_entry_bytes()[KIND_OFFSET..=KIND_OFFSET];
+        EntryKind::try_from_slice(byte).expect("checked by parsing")
+    }
+
+    /// Returns [`Envelope::kind`], or [`EntryKind::Rejection`].
     pub fn get_kind(&self) -> EntryKind {
         self.kind
     }
 
     /// Returns [`Envelope::trade_id`].
     pub fn get_trade_id(&self) -> &str {
-        let offset = AFTER_OFFSET + 2 + 16 * usize::from(self.get_entry_bytes()[AFTER_OFFSET]);
-        str::from_utf8(&self.get_entry_bytes()[offset..self.envelope_length.into()])
-            .expect("checked by parsing")
+        str::from_utf8(&self.get_entry_bytes()[self.locate_trade_id()]).expect("checked by parsing")
+    }
+
+    fn locate_trade_id(&self) -> Range<usize> {
+        let bytes = self.get_entry_bytes();
+        let offset = AFTER_OFFSET + 2 + 16 * usize::from(bytes[AFTER_OFFSET]);
+        offset..offset + usize::from(bytes[offset - 1])
     }
 
     /// Returns [`Envelope::payload_digest`].
@@ -403,10 +501,14 @@ impl Request {
             request_id: self.get_key().request_id,
             expires_at: self.get_expires_at(),
             after: self.get_after(),
-            kind: self.kind,
+            kind: self.get_envelope_kind(),
             trade_id: self.get_trade_id().to_owned(),
-            payload_length: self.get_payload().len() as u32,
+            payload_length: u32::from_le_bytes(read_array(
+                self.get_entry_bytes(),
+                PAYLOAD_LENGTH_OFFSET,
+            )),
             payload_digest: self.get_payload_digest(),
+            streams: self.iter_updates().collect(),
         }
     }
 }

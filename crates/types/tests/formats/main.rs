@@ -9,4 +9,5 @@ mod key_file;
 mod merkle;
 mod parsing;
 mod receipt;
+mod stream;
 mod support;

@@ -199,7 +199,7 @@ fn read_page(
                 let certificate = ledger.read_certificate(position, head)?;
                 let CommitCertificate { entry, merkle_path, .. } = certificate
                     .ok_or_else(|| io::Error::other("the trade index is ahead of the head"))?;
-                if !search.query.matches(&entry.request.to_envelope()) {
+                if !search.query.matches(&entry.request) {
                     continue;
                 }
                 search.entries.push(ServedEntry {
