@@ -25,6 +25,7 @@ mod counters;
 mod loss;
 mod packetizer;
 mod parity;
+mod path_meter;
 mod receiver;
 mod sender;
 #[cfg(test)]
@@ -41,6 +42,7 @@ use kiravale_types::encoding::decode;
 use crate::socket::scale_timeout;
 pub use counters::{LinkCounters, LinkEvent};
 pub use loss::LossReport;
+pub use path_meter::{PathMeasurement, PathReport};
 pub use receiver::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
@@ -119,6 +121,17 @@ impl Session {
         self.round_trip = round_trip;
     }
 
+    /// Sets the time, from any origin, at which the next datagrams leave or arrive.
+    pub fn set_time(&mut self, now: Duration) {
+        self.receiver.meter.set_time(now);
+        self.sender.set_send_time(self.receiver.meter.get_time());
+    }
+
+    /// Returns what is new about the outbound and the inbound direction.
+    pub fn take_path_measurements(&mut self) -> [Option<PathMeasurement>; 2] {
+        self.receiver.meter.take_measurements()
+    }
+
     /// Returns the time since the last record, or the last chunk in the order of the stream.
     pub fn get_silence(&self) -> Duration {
         self.ticks_since_input * TICK_INTERVAL
@@ -145,7 +158,9 @@ impl Session {
     /// With `is_unordered`, the peer need not hold it back while an earlier chunk is missing.
     pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool, output: &mut Datagrams) {
         self.ticks_since_output = 0;
+        let previous_count = output.lengths.len();
         self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback(), output);
+        self.receiver.meter.record_sent_datagrams(output.lengths.len() - previous_count);
     }
 
     /// Lets padding raise TCP's window to about `window_bytes` if UDP is blocked.
@@ -262,7 +277,7 @@ impl Session {
         match decode(bytes).map_err(build_violation)? {
             Record::Chunk { sequence, bytes } => self.receiver.handle_chunk(sequence, bytes),
             Record::Status { feedback, probe } => {
-                self.sender.handle_feedback(feedback)?;
+                self.handle_feedback(feedback)?;
                 self.sender.handle_probe_confirmation(probe);
                 Ok(())
             }
@@ -287,15 +302,18 @@ impl Session {
     pub fn handle_packet(&mut self, packet_number: u64, mut plaintext: &[u8]) -> io::Result<bool> {
         let datagram_bytes = (PREFIX_BYTES + plaintext.len() + TAG_BYTES) as u16;
         let header = borsh::BorshDeserialize::deserialize(&mut plaintext);
-        let is_newest = self.receiver.count_packet(packet_number);
+        let lost_count = self.receiver.count_packet(packet_number);
+        let is_newest = lost_count.is_some();
         match header.map_err(build_violation)? {
             PacketHeader::Probe { attempt, is_on_tcp } if is_newest => {
                 self.receiver.handle_probe(ProbeReceipt { attempt, datagram_bytes }, is_on_tcp)
             }
             PacketHeader::Probe { .. } => {}
-            PacketHeader::Symbols { feedback, symbols } => {
-                if is_newest {
-                    self.sender.handle_feedback(feedback)?;
+            PacketHeader::Symbols { feedback, send_time, symbols } => {
+                if let Some(lost_count) = lost_count {
+                    let wire_bytes = usize::from(datagram_bytes) + UDP_HEADER_BYTES;
+                    self.receiver.meter.record_arrival(send_time, lost_count, wire_bytes);
+                    self.handle_feedback(feedback)?;
                 }
                 self.receiver.handle_symbols(symbols, plaintext)?;
             }
@@ -308,12 +326,18 @@ impl Session {
         let round_trip = self.round_trip.min(self.sender.get_acknowledgement_delay());
         self.sender.handle_tick(round_trip);
         self.receiver.handle_tick();
+        self.receiver.meter.handle_tick();
         self.ticks_since_output += 1;
         self.ticks_since_input += 1;
         if self.get_silence() >= scale_timeout(MIN_SILENCE_TIMEOUT, round_trip) {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
         }
         Ok(())
+    }
+
+    fn handle_feedback(&mut self, feedback: Feedback) -> io::Result<()> {
+        self.receiver.meter.handle_report(feedback.path);
+        self.sender.handle_feedback(feedback)
     }
 }
 

@@ -34,6 +34,8 @@ const RATE_SMOOTHING_FACTOR: f64 = 0.5;
 pub(super) struct Packetizer {
     /// What each datagram reports to the peer.
     pub feedback: Feedback,
+    /// The time in each datagram.
+    pub send_time: u16,
     /// What the peer has reported.
     pub peer_loss: LossReport,
     counters: LinkCounters,
@@ -49,6 +51,7 @@ impl Packetizer {
     pub fn new(counters: LinkCounters) -> Self {
         Self {
             feedback: Feedback::default(),
+            send_time: 0,
             peer_loss: LossReport::default(),
             counters,
             encoder: Encoder::default(),
@@ -134,6 +137,7 @@ impl Packetizer {
         self.chunks_per_tick +=
             (f64::from(chunk_count) - self.chunks_per_tick) * RATE_SMOOTHING_FACTOR;
         if chunk_count < BUSY_CHUNKS_PER_TICK && self.unprotected_count > 0 {
+            self.feedback.path = Default::default();
             let source_count = std::mem::take(&mut self.unprotected_count);
             self.write_parity(self.choose_parity_count(source_count).max(1), output);
         }
@@ -169,7 +173,8 @@ impl Packetizer {
             point_log: parity.map_or(0, |parity| parity.point_log),
         };
         body.extend(parity.map(|parity| parity.value.as_bytes()));
-        let header = PacketHeader::Symbols { feedback: self.feedback, symbols };
+        let header =
+            PacketHeader::Symbols { feedback: self.feedback, send_time: self.send_time, symbols };
         output.append_packet(header, &body);
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use super::loss::LossEstimator;
 use super::parity::Decoder;
+use super::path_meter::PathMeter;
 use super::wire::MAX_SHARD_COUNT;
 use super::{
     CHUNK_OVERHEAD_BYTES, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES, ProbeReceipt, Record,
@@ -23,6 +24,7 @@ const ACKNOWLEDGEMENT_DELAY_TICK_COUNT: u32 = 5;
 const WINDOW_ACKNOWLEDGEMENT_DIVISOR: usize = 16;
 
 pub(super) struct Receiver {
+    pub meter: PathMeter,
     window_bytes: usize,
     counters: LinkCounters,
     consumed_count: u64,
@@ -71,6 +73,7 @@ pub struct ReceivedChunk {
 impl Receiver {
     pub fn new(window_bytes: usize, counters: LinkCounters) -> Self {
         Self {
+            meter: PathMeter::default(),
             window_bytes,
             counters,
             consumed_count: 0,
@@ -112,7 +115,11 @@ impl Receiver {
 
     pub fn take_feedback(&mut self) -> Feedback {
         (self.unacknowledged_bytes, self.unacknowledged_tick_count) = (0, 0);
-        Feedback { consumed_count: self.consumed_count, loss: self.loss.build_report() }
+        Feedback {
+            consumed_count: self.consumed_count,
+            loss: self.loss.build_report(),
+            path: self.meter.take_report(),
+        }
     }
 
     pub fn take_status(&mut self) -> Record {
@@ -169,16 +176,19 @@ impl Receiver {
         Some(chunk)
     }
 
-    /// Returns whether `packet_number` is the highest so far. A reordered packet counts as lost.
-    pub fn count_packet(&mut self, packet_number: u64) -> bool {
-        let Some(gap) = packet_number.checked_sub(self.next_packet_number) else { return false };
+    /// If `packet_number` is the highest so far, returns how many packets the path lost before it. A
+    /// reordered packet counts as lost.
+    pub fn count_packet(&mut self, packet_number: u64) -> Option<u16> {
+        let gap = packet_number.checked_sub(self.next_packet_number)?;
+        let gap = u16::try_from(gap).unwrap_or(u16::MAX);
         self.next_packet_number = packet_number.saturating_add(1);
         if gap > 0 {
-            self.counters.add_events(LinkEvent::LostDatagram, gap.min(u16::MAX.into()) as usize);
+            self.counters.add_events(LinkEvent::LostDatagram, gap.into());
             self.counters.add_events(LinkEvent::LossBurst, 1);
         }
-        self.loss.record_datagram(if self.overflow_tick_count > 0 { 0 } else { gap });
-        true
+        let lost_count = if self.overflow_tick_count > 0 { 0 } else { gap };
+        self.loss.record_datagram(lost_count.into());
+        Some(lost_count)
     }
 
     /// Each attempt to leave TCP is judged by its own losses. So is a path whose MTU has shrunk,

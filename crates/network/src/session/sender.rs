@@ -123,6 +123,10 @@ impl Sender {
         sender
     }
 
+    pub fn set_send_time(&mut self, send_time: u16) {
+        self.packetizer.send_time = send_time;
+    }
+
     pub fn get_max_chunk_bytes(&self) -> usize {
         self.packetizer.get_max_chunk_bytes()
     }

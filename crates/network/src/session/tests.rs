@@ -277,7 +277,7 @@ fn paused_receiver_whose_socket_overflows_gets_only_the_lost_chunks_again() {
 #[test]
 fn datagrams_fit_the_path_also_after_its_mtu_shrinks() {
     let mut pair = Pair::start(SessionOptions { mtu: 65_536, ..OPTIONS }, 65_536);
-    for (path_mtu, expected_bytes) in [(65_536, 45_082), (9000, 8922), (1500, 1434), (1400, 1306)] {
+    for (path_mtu, expected_bytes) in [(65_536, 45_088), (9000, 8928), (1500, 1440), (1400, 1312)] {
         pair.path_mtu = path_mtu;
         pair.send_chunks(400);
         pair.assert_delivered();

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
 
-use super::LossReport;
+use super::{LossReport, PathReport};
 
 /// The bytes before a datagram's plaintext: the session id and the packet number.
 pub const PREFIX_BYTES: usize = 16;
@@ -26,7 +26,7 @@ pub const MAX_CHUNK_BYTES: usize = 512 << 10;
 /// The largest encoded [`Record`].
 pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
 /// The encoded length of [`PacketHeader::Symbols`]. A shorter header is padded.
-const PACKET_HEADER_BYTES: usize = 26;
+const PACKET_HEADER_BYTES: usize = 32;
 
 /// What a session writes to its TCP connection.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -53,7 +53,7 @@ pub enum PacketHeader {
     /// Padding to the probed length follows. `attempt` starts at 1 and rises with each reason to probe.
     Probe { attempt: u64, is_on_tcp: bool },
     /// A source symbol and a parity symbol follow, of which either may be empty.
-    Symbols { feedback: Feedback, symbols: SymbolHeader },
+    Symbols { feedback: Feedback, send_time: u16, symbols: SymbolHeader },
 }
 
 /// Identifies the symbols of one packet.
@@ -76,6 +76,8 @@ pub struct Feedback {
     pub consumed_count: u64,
     /// The datagrams that it has missed.
     pub loss: LossReport,
+    /// Their delay.
+    pub path: PathReport,
 }
 
 /// The probes that have arrived. The default stands for none.

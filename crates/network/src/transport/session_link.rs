@@ -28,7 +28,7 @@ use crate::session::{
     Datagrams, ETHERNET_MTU, MAX_RECORD_BYTES, Session, SessionOptions, UDP_HEADER_BYTES,
 };
 use crate::socket::read_path_mtu;
-use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
+use crate::uplink::{Direction, PathSample, TrafficClass, TurnRequest, add_tcp_headers};
 
 /// An IPv6 header is this much longer than an IPv4 header.
 const IPV6_EXTRA_BYTES: usize = 20;
@@ -242,6 +242,7 @@ impl<H: FrameHandler> Link<H> {
                 }
             };
             let mut datagrams = self.transport.0.endpoint.take_send_buffer();
+            shared.state.lock().session.set_time(self.transport.0.endpoint.read_clock());
             shared.state.lock().session.send_chunk(parts, is_unordered, &mut datagrams);
             let wire_bytes = match datagrams.is_empty() {
                 true => add_tcp_headers(chunk_bytes),
@@ -319,8 +320,9 @@ impl SharedSession {
         self.state.lock().session.is_using_datagrams()
     }
 
-    pub fn handle_datagram(&self, source: SocketAddr, datagram: &mut [u8]) {
+    pub fn handle_datagram(&self, source: SocketAddr, datagram: &mut [u8], now: Duration) {
         self.update_state(|state| {
+            state.session.set_time(now);
             if let Some((packet_number, plaintext)) = state.opener.open_datagram(datagram)
                 && state.session.handle_packet(packet_number, plaintext)?
                 && source.ip().to_canonical() == self.peer_ip
@@ -334,8 +336,22 @@ impl SharedSession {
         });
     }
 
-    pub fn handle_tick(&self) {
-        self.update_state(|state| state.span.in_scope(|| state.session.handle_tick()));
+    pub fn handle_tick(&self, now: Duration, samples: &mut Vec<PathSample>) {
+        self.update_state(|state| {
+            let directions = [Direction::Outbound, Direction::Inbound].into_iter();
+            for (direction, measurement) in directions.zip(state.session.take_path_measurements()) {
+                samples.extend(measurement.map(|it| PathSample {
+                    peer: self.peer.get_member(),
+                    direction,
+                    queueing_delay: it.queueing_delay,
+                    received_count: it.received_count,
+                    lost_count: it.lost_count,
+                    received_bytes: it.received_bytes,
+                }));
+            }
+            state.session.set_time(now);
+            state.span.in_scope(|| state.session.handle_tick())
+        });
     }
 
     pub fn handle_socket_overflow(&self) {

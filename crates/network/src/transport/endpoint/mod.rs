@@ -6,7 +6,7 @@ mod emulated;
 use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use super::session_link::SharedSession;
 use super::{Channel, Transport};
 use crate::session::{Datagrams, TICK_INTERVAL};
 use crate::socket::UDP_BUFFER_BYTES;
+use crate::uplink::PathSample;
 
 /// The kernel refuses a longer write, also one that it would cut into datagrams.
 const MAX_WRITE_BYTES: usize = 65_507;
@@ -42,6 +43,7 @@ pub(super) struct Endpoint {
     /// The buffer of the last transmission, for the next.
     send_buffer: Mutex<Datagrams>,
     tick_lateness: Mutex<Duration>,
+    clock_origin: OnceLock<Instant>,
     #[cfg(feature = "fault-injection")]
     delay_queues: emulated::DelayQueues,
 }
@@ -65,7 +67,12 @@ impl Endpoint {
         *self.tick_lateness.lock()
     }
 
-    fn tick_sessions(&self) {
+    pub fn read_clock(&self) -> Duration {
+        self.clock_origin.get_or_init(Instant::now).elapsed()
+    }
+
+    fn tick_sessions(&self) -> Vec<PathSample> {
+        let (now, mut samples) = (self.read_clock(), Vec::new());
         let sessions = self.sessions.lock();
         // The sessions of a peer share their path, and the control session notices a blockage first.
         let blocked_sessions = sessions.values().filter(|session| session.take_blockage());
@@ -74,8 +81,9 @@ impl Endpoint {
             if blocked_peers.iter().any(|peer| Arc::ptr_eq(peer, &session.peer)) {
                 session.handle_blockage();
             }
-            session.handle_tick();
+            session.handle_tick(now, &mut samples);
         }
+        samples
     }
 
     /// Returns an empty buffer that is probably in the processor's cache.
@@ -113,10 +121,10 @@ impl Endpoint {
     }
 
     fn route_datagrams(&self, source: SocketAddr, bytes: &mut [u8], datagram_bytes: usize) {
-        let sessions = self.sessions.lock();
+        let (sessions, now) = (self.sessions.lock(), self.read_clock());
         for datagram in bytes.chunks_mut(datagram_bytes.max(1)) {
             if let Some(session) = datagram.first_chunk().and_then(|id| sessions.get(id)) {
-                session.handle_datagram(source, datagram);
+                session.handle_datagram(source, datagram, now);
             }
         }
     }
@@ -150,8 +158,11 @@ impl Transport {
         loop {
             let deadline = Instant::now() + TICK_INTERVAL;
             sleep_until(deadline).await;
-            *self.0.endpoint.tick_lateness.lock() = deadline.elapsed();
-            self.0.endpoint.tick_sessions();
+            let lateness = deadline.elapsed();
+            *self.0.endpoint.tick_lateness.lock() = lateness;
+            let samples = self.0.endpoint.tick_sessions();
+            let fault_limit = self.get_table().committee.get_fault_limit();
+            self.0.uplink.record_path_samples(&samples, fault_limit, lateness);
         }
     }
 
