@@ -36,7 +36,9 @@ pub use adversary::{Adversary, Behavior};
 pub use bft::{get_leader_order, predict_leaders};
 pub use config::{Config, Parameters};
 pub use dissemination::Diagnostics;
-pub use interface::{Action, Backlogs, BuildId, Event, Now, Recipient, RecoveredState};
+pub use interface::{
+    Action, Backlogs, BuildId, CheckRequest, Event, Now, Recipient, RecoveredState,
+};
 use kiravale_kernel::readiness;
 pub use kiravale_kernel::{
     AbortHistory, BftProposal, BlockReference, LogIdentity, OptimisticProposal, SignedHistory,

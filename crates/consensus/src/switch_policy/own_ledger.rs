@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kiravale_types::{ChainState, Epoch, Height, Position, PositionRange, Timestamp};
+use kiravale_types::{ChainState, Epoch, Height, Mode, Position, PositionRange, Timestamp};
 
 use super::suspicion::MAX_RANGE_COUNT;
 use crate::dissemination::Environment;
 use crate::policy::{CHECK_INTERVAL, DAMAGE_REPORT_INTERVAL};
-use crate::{Action, DamageReport, Message, Recipient};
+use crate::{Action, CheckRequest, DamageReport, Message, Recipient};
 
 #[derive(Default)]
 pub(crate) struct OwnLedger {
@@ -19,19 +19,22 @@ pub(crate) struct OwnLedger {
     running_check: Option<RunningCheck>,
     check_at: Duration,
     has_check_failed: bool,
-    /// The causes that the last whole re-read has answered.
+    /// Whether a fault has shown since the last optimistic epoch began. Each re-read is then whole.
+    has_seen_fault: bool,
+    /// The causes that the last re-read has answered.
     reread_causes: RereadCauses,
-    /// Counts the whole re-reads that have begun.
+    /// Counts the re-reads that have begun.
     reread_count: u64,
 }
 
-/// The events after which the whole ledger must be re-read. No check answers the default.
+/// The events after which the ledger must be re-read. No check answers the default.
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
 pub(super) struct RereadCauses {
     epoch: Option<Epoch>,
     rejoin_epoch: Option<Epoch>,
     flag_position: Option<Position>,
     change_count: u64,
+    has_seen_fault: bool,
 }
 
 struct RunningCheck {
@@ -83,6 +86,13 @@ impl OwnLedger {
     pub fn handle_seal(&mut self) {
         let is_reread = self.reread_causes.change_count == self.change_count;
         self.report.take_if(|report| report.is_repaired && is_reread);
+        self.has_seen_fault = false;
+    }
+
+    /// Remembers the faults of a BFT epoch, because a set change removes their traces from the state.
+    pub(super) fn record_faults(&mut self, committed: &ChainState) {
+        self.has_seen_fault |= committed.mode == Mode::Bft
+            && (has_fault(committed) || self.has_report() || self.has_check_failed);
     }
 
     pub fn poll_report(&mut self, env: &mut Environment) {
@@ -106,6 +116,7 @@ impl OwnLedger {
             rejoin_epoch,
             flag_position: flag.map(|flag| flag.position),
             change_count: self.change_count,
+            has_seen_fault: self.has_seen_fault || has_fault(committed),
         }
     }
 
@@ -133,7 +144,11 @@ impl OwnLedger {
                 Some(RunningCheck { started_at: env.now.wall, is_match_due, causes });
             self.reread_count += u64::from(is_reread || self.has_check_failed);
             env.count_branch(if is_reread { "ledger_reread" } else { "ledger_check" });
-            env.push_action(Action::CheckLedger { reread_number: self.reread_count });
+            let (reread_number, is_short) = (self.reread_count, !causes.has_seen_fault);
+            if is_reread && is_short {
+                env.count_branch("ledger_reread_is_short");
+            }
+            env.push_action(Action::CheckLedger(CheckRequest { reread_number, is_short }));
         }
     }
 
@@ -158,4 +173,16 @@ impl OwnLedger {
         self.change_count += 1;
         self.report_at = Duration::ZERO;
     }
+}
+
+/// Returns whether `state` shows more than planned stops and set changes in its BFT epoch.
+///
+/// A stalling sequencer can make its abort planned (A4). It gains nothing by that: without the stall
+/// there would have been no abort, and so no check at all.
+fn has_fault(state: &ChainState) -> bool {
+    !state.is_epoch_planned()
+        || state.validators.iter().any(|record| {
+            record.conduct.flag.is_some()
+                || record.rejoin.is_some_and(|rejoin| rejoin.height >= state.epoch_start_height)
+        })
 }

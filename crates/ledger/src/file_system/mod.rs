@@ -65,6 +65,12 @@ fn begin_operation(operation: FileOperation, path: &Path) -> io::Result<Operatio
     check_operation(operation, path).map(|()| OperationTimer::new())
 }
 
+/// Returns the metadata of `path`, without following a symbolic link.
+pub(crate) fn read_metadata(path: &Path) -> io::Result<std::fs::Metadata> {
+    let _timer = OperationTimer::new();
+    path.symlink_metadata()
+}
+
 /// A file system. Clones share it. A change to a directory is durable only after
 /// [`FileSystem::sync_directory`].
 pub trait FileSystem: Clone {

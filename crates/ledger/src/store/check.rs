@@ -4,6 +4,7 @@
 //! A unit (`unit.rs`) that fails is replaced by the same range of the peers, and the check goes on
 //! from there.
 
+use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,11 +16,14 @@ use super::layout::{ignore_damage, new_damage_error};
 use super::reader::LedgerReader;
 use super::scan::ScanStart;
 use super::shared::Shared;
+use super::verification::{ListedFile, StoredFile};
 use super::workers::Workers;
-use crate::{Corruption, DamageLog, RangeHeader, ScanError, VerifiedHeader, VerifiedRange};
+use crate::{
+    Corruption, DamageLog, RangeHeader, ScanError, TradeIndex, VerifiedHeader, VerifiedRange,
+};
 
-/// The segments that a worker takes before the calling thread repairs the damaged ones.
-const SEGMENTS_PER_THREAD: usize = 4;
+/// The files that a worker takes before the calling thread repairs the damaged ones.
+const FILES_PER_THREAD: usize = 4;
 /// The full segments whose metadata one call of [`LedgerChecker::check_changes`] examines.
 const WATCHED_SEGMENT_COUNT: u64 = 256;
 const CERTIFICATES_PER_READ: u64 = 256;
@@ -28,6 +32,7 @@ const CERTIFICATES_PER_READ: u64 = 256;
 pub struct LedgerChecker<Handler> {
     shared: Arc<Shared>,
     handler: Handler,
+    trade_index: Option<Arc<TradeIndex>>,
     /// The offsets of the last repair. Damage that continues there doubles the next one.
     last_repair: Range<u64>,
     read_bytes: u64,
@@ -38,6 +43,9 @@ pub struct LedgerChecker<Handler> {
 
 /// Paces a [`LedgerChecker`] and supplies its repairs. An error of either call ends the check.
 pub trait CheckHandler: Send {
+    /// Called before a scrub pass, with about the sum of the progress that it will report.
+    fn handle_pass_start(&mut self, _byte_count: u64) {}
+
     /// Called after each few megabytes, on the thread that read them. While it waits, all do.
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()>;
 
@@ -76,8 +84,8 @@ pub struct CheckReport {
     /// The length of the blocks that were re-read.
     pub read_bytes: u64,
     end_offset: u64,
-    /// The number of signs of damage before the check.
-    generation: u64,
+    /// See [`Shared::count_faults`].
+    fault_count: u64,
 }
 
 /// Passes the progress to its function, and repairs nothing.
@@ -89,6 +97,7 @@ impl LedgerReader {
         LedgerChecker {
             shared: self.0.clone(),
             handler,
+            trade_index: None,
             last_repair: 0..0,
             read_bytes: 0,
             next_watched_index: 0,
@@ -120,41 +129,40 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         &mut self.handler
     }
 
+    /// Makes the checks cover `trade_index` too, and empty it if it is damaged.
+    pub fn with_trade_index(self, trade_index: Arc<TradeIndex>) -> Self {
+        Self { trade_index: Some(trade_index), ..self }
+    }
+
     /// S1, on several threads: verifies every stored byte. A check that continues `previous` skips
-    /// what that one has read, unless there has been a sign of damage since it began. It returns
+    /// what that one has covered, unless there has been a sign of damage since it began. It returns
     /// `None` if there is one during this check, such as a repair.
     pub fn check_ledger(
         &mut self,
         previous: Option<&CheckReport>,
     ) -> Result<Option<CheckReport>, ScanError> {
-        let (shared, read_bytes) = (self.shared.clone(), self.read_bytes);
-        shared.reopen_replaced_files()?;
-        shared.watch_index_files()?;
-        let generation = shared.integrity.get_generation();
-        let (header, end_offset) = match &shared.state.read().head {
-            Some(stored) => (stored.head.header, stored.end_offset),
-            None => (Header::new_genesis(&shared.get_committee()), 0),
-        };
-        let previous = previous.filter(|previous| previous.generation == generation);
-        let start_offset = previous.map_or(0, |previous| previous.end_offset);
-        let (first_index, _) = shared.segments.split_offset(start_offset);
-        self.check_changed_segments(0..start_offset.div_ceil(shared.segments.get_segment_bytes()))?;
-        let indexes: Vec<_> = (first_index..shared.count_segments()).collect();
-        let workers = Workers::spawn_for_check(indexes.len() as u64 / SEGMENTS_PER_THREAD as u64)?;
-        self.check_files(start_offset, &indexes, &workers)?;
-        let (height, head) = (header.height, header.compute_hash());
-        let read_bytes = self.read_bytes - read_bytes;
-        let report = CheckReport { height, head, read_bytes, end_offset, generation };
-        Ok((shared.integrity.get_generation() == generation).then_some(report))
+        if previous.is_none() {
+            self.shared.invalidate_verifications();
+        }
+        self.run_check(previous, u64::MAX)
     }
 
-    /// T3: verifies every stored byte. It starts at a random segment, so that restarts do not leave
-    /// the same segments unread.
+    /// The short check of S1. It verifies each file that has no current record (`verification.rs`),
+    /// and the least recently verified others up to `short_check_bytes`.
+    pub fn check_unverified_files(&mut self) -> Result<Option<CheckReport>, ScanError> {
+        self.run_check(None, self.shared.options.short_check_bytes)
+    }
+
+    /// T3: verifies every stored byte, the least recently verified first.
     pub fn scrub_ledger(&mut self) -> Result<(), ScanError> {
-        let segment_count = self.shared.count_segments();
-        let first_index = rand::random_range(0..segment_count.max(1));
-        let indexes: Vec<_> = (first_index..segment_count).chain(0..first_index).collect();
-        self.check_files(0, &indexes, &Workers::default())
+        let generation = self.shared.integrity.get_generation();
+        let files = self.list_files()?;
+        let byte_count = files.iter().fold(0, |sum, file| file.byte_count.saturating_add(sum));
+        self.handler.handle_pass_start(byte_count);
+        let files = files.into_iter().map(|listed| listed.file).collect();
+        self.check_files(files, 0, &Workers::default())?;
+        self.shared.integrity.complete_full_check(generation);
+        Ok(())
     }
 
     /// T3: verifies the range of the last failed read, and the segments whose metadata shows a
@@ -196,31 +204,124 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         Ok(())
     }
 
-    /// Verifies what is stored for the blocks from `start_offset`, which lie in the segments at
-    /// `indexes`. From offset 0 that includes the request index.
+    /// Without a `previous` check to extend, it reads `sample_bytes` of the files with a current record.
+    fn run_check(
+        &mut self,
+        previous: Option<&CheckReport>,
+        sample_bytes: u64,
+    ) -> Result<Option<CheckReport>, ScanError> {
+        let (shared, read_bytes) = (self.shared.clone(), self.read_bytes);
+        shared.reopen_replaced_files()?;
+        shared.watch_index_files()?;
+        let count_signs =
+            || (shared.integrity.get_generation(), shared.options.damage_log.get_finding_count());
+        let (sign_counts, fault_count) = (count_signs(), shared.count_faults());
+        let (header, end_offset) = match &shared.state.read().head {
+            Some(stored) => (stored.head.header, stored.end_offset),
+            None => (Header::new_genesis(&shared.get_committee()), 0),
+        };
+        let previous = previous.filter(|previous| previous.fault_count == fault_count);
+        let start_offset = previous.map_or(0, |previous| previous.end_offset);
+        self.check_changed_segments(0..start_offset.div_ceil(shared.segments.get_segment_bytes()))?;
+        let files = match start_offset {
+            0 => self.select_files(sample_bytes)?,
+            _ => {
+                let indexes = shared.segments.split_offset(start_offset).0..shared.count_segments();
+                let certificates = StoredFile::Certificates { start_offset };
+                indexes.map(StoredFile::Segment).chain([certificates]).collect()
+            }
+        };
+        let workers = Workers::spawn_for_check((files.len() / FILES_PER_THREAD) as u64)?;
+        self.check_files(files, start_offset, &workers)?;
+        if start_offset == 0 {
+            shared.integrity.complete_full_check(sign_counts.0);
+        }
+        let (height, head) = (header.height, header.compute_hash());
+        let read_bytes = self.read_bytes - read_bytes;
+        let report = CheckReport { height, head, read_bytes, end_offset, fault_count };
+        Ok((count_signs() == sign_counts).then_some(report))
+    }
+
+    fn list_files(&self) -> io::Result<Vec<ListedFile>> {
+        let mut runs = self.shared.list_index_runs();
+        let damage_log = &self.shared.options.damage_log;
+        runs.extend(self.trade_index.iter().flat_map(|index| index.list_runs(damage_log)));
+        self.shared.list_stored_files(runs)
+    }
+
+    /// Returns the files without a current record and `sample_bytes` of the others. The longest runs
+    /// come first, so that the workers end together.
+    fn select_files(&self, mut sample_bytes: u64) -> io::Result<Vec<StoredFile>> {
+        let mut listed_files = self.list_files()?;
+        listed_files.retain(|listed| {
+            let sampled_bytes = if listed.is_current { listed.byte_count } else { 0 };
+            sample_bytes.checked_sub(sampled_bytes).inspect(|rest| sample_bytes = *rest).is_some()
+        });
+        // Repairs of consecutive segments grow, so those keep their order.
+        listed_files.sort_by_key(|listed| match listed.file {
+            StoredFile::Segment(index) => (Reverse(0), index),
+            _ => (Reverse(listed.byte_count), 0),
+        });
+        let mut files: Vec<_> = listed_files.into_iter().map(|listed| listed.file).collect();
+        if !files.iter().any(|file| matches!(file, StoredFile::Certificates { .. })) {
+            files.push(self.shared.get_unverified_certificates());
+        }
+        Ok(files)
+    }
+
+    /// Verifies the files whose content is in memory, and `files` from `start_offset` of the stream.
+    /// Each worker takes whole files, and leaves the damaged ones to the calling thread.
     fn check_files(
         &mut self,
+        mut files: Vec<StoredFile>,
         start_offset: u64,
-        indexes: &[u64],
         workers: &Workers,
     ) -> Result<(), ScanError> {
-        let shared = self.shared.clone();
-        let generation = shared.integrity.get_generation();
+        let (shared, reader) = (self.shared.clone(), LedgerReader(self.shared.clone()));
         shared.restore_known_files()?;
-        self.check_certificates(start_offset)?;
-        self.check_segments(start_offset, indexes, workers)?;
-        if start_offset == 0 {
-            shared.verify_runs(|byte_count| {
-                shared.check_usable().and_then(|()| self.handler.handle_progress(byte_count))
-            })?;
-            shared.integrity.complete_full_check(generation);
+        // The check of a segment relies on the order of the certificates.
+        for file in files.extract_if(.., |file| matches!(file, StoredFile::Certificates { .. })) {
+            self.check_file(&file, start_offset)?;
+        }
+        for files in files.chunks(FILES_PER_THREAD * workers.get_thread_count()) {
+            let handler = Mutex::new(&mut self.handler);
+            let check_file = |file| {
+                let handler = FailOnDamage(|byte_count| handler.lock().handle_progress(byte_count));
+                let mut checker = reader.create_checker(handler);
+                let is_intact = workers.get_thread_count() > 1
+                    && checker.check_file(file, start_offset).is_ok();
+                (file, is_intact.then_some(checker.read_bytes))
+            };
+            for (file, read_bytes) in workers.map_items(files.iter().collect(), check_file) {
+                match read_bytes {
+                    Some(read_bytes) => self.read_bytes += read_bytes,
+                    None => self.check_file(file, start_offset)?,
+                }
+            }
         }
         // The last sync may have copied an edit that has been reverted since.
         Ok(shared.run_sync(|synced| shared.update_manifest(synced))?)
     }
 
+    fn check_file(&mut self, file: &StoredFile, start_offset: u64) -> Result<(), ScanError> {
+        match file {
+            StoredFile::Certificates { start_offset } => self.check_certificates(*start_offset),
+            StoredFile::Segment(index) => self.check_segment(*index, start_offset),
+            StoredFile::Run(run) => {
+                let Self { shared, handler, .. } = self;
+                let (start, fingerprints) = (shared.begin_verification(), run.read_fingerprints()?);
+                (run.verify_files)(&mut |byte_count| {
+                    shared.check_usable().and_then(|()| handler.handle_progress(byte_count))
+                })?;
+                shared.record_verification(file, start, fingerprints);
+                Ok(())
+            }
+        }
+    }
+
     fn check_certificates(&mut self, start_offset: u64) -> Result<(), ScanError> {
         let shared = self.shared.clone();
+        let (verification, end_offset) = (shared.begin_verification(), shared.get_byte_count());
         let Range { mut start, end } = shared.certificates.find_indexes(start_offset)?;
         let record_bytes = shared.certificates.get_file().records.get_record_bytes() as u64;
         while start < end {
@@ -239,32 +340,8 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
                 ..damage
             })?;
         }
-        Ok(())
-    }
-
-    /// Each worker takes whole segments, and leaves the damaged ones to the calling thread.
-    fn check_segments(
-        &mut self,
-        start_offset: u64,
-        indexes: &[u64],
-        workers: &Workers,
-    ) -> Result<(), ScanError> {
-        let reader = LedgerReader(self.shared.clone());
-        for indexes in indexes.chunks(SEGMENTS_PER_THREAD * workers.get_thread_count()) {
-            let handler = Mutex::new(&mut self.handler);
-            let check_segment = |index| {
-                let handler = FailOnDamage(|byte_count| handler.lock().handle_progress(byte_count));
-                let mut checker = reader.create_checker(handler);
-                let is_intact = workers.get_thread_count() > 1
-                    && checker.check_segment(index, start_offset).is_ok();
-                (index, is_intact.then_some(checker.read_bytes))
-            };
-            for (index, read_bytes) in workers.map_items(indexes.to_vec(), check_segment) {
-                match read_bytes {
-                    Some(read_bytes) => self.read_bytes += read_bytes,
-                    None => self.check_segment(index, start_offset)?,
-                }
-            }
+        if start_offset == 0 {
+            shared.record_certificate_verification(verification, end_offset);
         }
         Ok(())
     }
@@ -277,6 +354,9 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         if start_offset > offsets.start {
             return self.check_offsets(start_offset..offsets.end);
         }
+        let verification = shared.begin_verification();
+        // Table records that are written later would be unverified.
+        let has_table_records = offsets.end <= shared.state.read().get_table_end_offset();
         let fingerprint = shared.segment_writer.begin_check(index)?;
         let mut result = self.check_offsets(offsets.clone());
         if result.is_ok()
@@ -286,7 +366,15 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             let damage = shared.describe_damage(offsets.end - 1, "the segment file is too long");
             result = self.repair_damage(damage).map(drop);
         }
-        result.inspect_err(|_| shared.segment_writer.abandon_check(index))
+        result.inspect_err(|_| shared.segment_writer.abandon_check(index))?;
+        if has_table_records {
+            shared.record_verification(
+                &StoredFile::Segment(index),
+                verification,
+                vec![fingerprint],
+            );
+        }
+        Ok(())
     }
 
     /// Verifies the blocks that overlap `offsets` and are not beyond the head.

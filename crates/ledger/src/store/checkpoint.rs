@@ -133,7 +133,7 @@ impl Checkpoint {
 }
 
 /// Returns the content of a file that ends in its MAC under `key`.
-fn read_authentic_file(path: &Path, key: &StorageKey) -> io::Result<Option<Bytes>> {
+pub fn read_authentic_file(path: &Path, key: &StorageKey) -> io::Result<Option<Bytes>> {
     let length = Fingerprint::read(path)?.length;
     if length > MAX_FILE_BYTES {
         return Ok(None);
@@ -248,6 +248,7 @@ impl Shared {
         self.is_closed.store(true, Ordering::SeqCst);
         drop(self.repair_lock.lock());
         drop(self.sync_lock.lock());
+        self.wait_for_verification_table();
         self.manifest.release_lock();
         let threads = std::mem::take(&mut self.catalog.lock().merge_threads);
         for thread in threads {

@@ -1,18 +1,20 @@
 //! File metadata that hints that another program has changed a file (T3). An editor can keep all of
-//! it, so a hint only starts a check early, and never replaces one.
+//! it, so it only decides when a file is read next (`verification.rs`).
 
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::Timestamp;
 
 use super::layout::ignore_damage;
 use super::record_file::RecordFile;
+use crate::file_system::read_metadata;
 
 /// The default stands for a missing file, and for one that is not regular.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fingerprint {
     pub length: u64,
     pub inode: u64,
@@ -50,7 +52,7 @@ impl Fingerprint {
     }
 
     pub fn read(path: &Path) -> io::Result<Self> {
-        let metadata = ignore_damage(path.symlink_metadata())?.filter(Metadata::is_file);
+        let metadata = ignore_damage(read_metadata(path))?.filter(Metadata::is_file);
         Ok(metadata.as_ref().map(Self::new).unwrap_or_default())
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::index::Run;
 use super::layout::{self, is_damage};
 use super::shared::Shared;
+use super::verification::IndexRun;
 
 #[derive(Debug, Default)]
 pub struct Integrity(Mutex<IntegrityState>);
@@ -81,19 +82,22 @@ impl Shared {
         Ok(())
     }
 
-    /// Verifies every MAC of the request index. Damage stops the ledger for a rebuild.
-    pub fn verify_runs(
-        &self,
-        mut handle_progress: impl FnMut(u64) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let runs = self.state.read().runs.clone();
-        for run in runs.iter() {
-            match run.verify_files(&mut handle_progress) {
-                Err(error) if is_damage(&error) && !self.is_run_current(run) => {}
-                result => self.check_derived(result)?,
+    /// Lists the runs of the request index. Damage in one stops the ledger for a rebuild.
+    pub fn list_index_runs(self: &Arc<Self>) -> Vec<IndexRun> {
+        let describe_run = |run: &Arc<Run>| {
+            let (shared, weak_run) = (self.clone(), Arc::downgrade(run));
+            IndexRun {
+                paths: run.list_paths(),
+                verify_files: Box::new(move |mut handle_progress| {
+                    let Some(run) = weak_run.upgrade() else { return Ok(()) };
+                    match run.verify_files(&mut handle_progress) {
+                        Err(error) if is_damage(&error) && !shared.is_run_current(&run) => Ok(()),
+                        result => shared.check_derived(result),
+                    }
+                }),
             }
-        }
-        Ok(())
+        };
+        self.state.read().runs.iter().map(describe_run).collect()
     }
 
     /// Directs later writes to the files that a restart would open, if another program has replaced

@@ -24,6 +24,7 @@ pub const CERTIFICATE_FILE: &str = "certificates";
 pub const MANIFEST_FILE: &str = "manifest";
 pub const RETAINED_CERTIFICATE_FILE: &str = "retained-certificates";
 pub const CHECKPOINT_FILE: &str = "index/checkpoint";
+pub const VERIFICATION_FILE: &str = "index/verification";
 /// Files that only version 1 has.
 const OBSOLETE_FILES: [&str; 2] = ["index/fingerprints", "unverified"];
 const FORMAT_FILE: &str = "format";
@@ -39,7 +40,8 @@ pub const ROOT_FILES: [&str; 9] = [
     EARLIER_FILES[2],
     "unverified",
 ];
-pub const INDEX_FILES: [&str; 4] = ["blocks", "checkpoint", "entries", "fingerprints"];
+pub const INDEX_FILES: [&str; 5] =
+    ["blocks", "checkpoint", "entries", "fingerprints", "verification"];
 const MAX_CHECKED_FILE_BYTES: u64 = 4096;
 const MAGIC: [u8; 7] = *b"KVCHAIN";
 /// The version of every file in the directory. Versions 1 to 3 have no manifest. The checkpoint and

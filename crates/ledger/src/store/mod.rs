@@ -39,6 +39,7 @@ mod set_history;
 mod shared;
 mod source;
 mod unit;
+mod verification;
 mod workers;
 
 pub use appender::{AppendedCommit, PendingCommit};
@@ -60,6 +61,7 @@ pub use scan::ScanError;
 pub use scanner::{LedgerScanner, TornWrites};
 pub use set_history::{MissingSetChange, load_committee, store_committee, try_load_committee};
 pub use source::{LedgerEnd, LedgerSource};
+pub(crate) use verification::IndexRun;
 
 use crate::{DamageLog, Disk, StorageKey};
 
@@ -87,6 +89,10 @@ pub struct LedgerOptions {
     pub cache_bytes: u64,
     /// The memory for Bloom filters of the request index. Larger filters are read from disk.
     pub filter_cache_bytes: u64,
+    /// A short check (S1) reads the least recently verified files up to this total length.
+    pub short_check_bytes: u64,
+    /// A short check reads every file whose last verification is at least this old.
+    pub max_verification_age: std::time::Duration,
 }
 
 impl LedgerOptions {
@@ -106,6 +112,8 @@ impl Default for LedgerOptions {
             checkpoint_interval_bytes: 64 << 20,
             cache_bytes: 16 << 20,
             filter_cache_bytes: 128 << 20,
+            short_check_bytes: 4 << 30,
+            max_verification_age: std::time::Duration::from_secs(24 * 3600),
         }
     }
 }

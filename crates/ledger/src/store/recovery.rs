@@ -24,6 +24,7 @@ use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::set_history::MissingSetChange;
 use super::shared::{Shared, State, read_header};
+use super::verification::{self, VerificationTable};
 use super::workers::Workers;
 use crate::file_system::check_file_readable;
 use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
@@ -38,6 +39,7 @@ struct Recovery<'a> {
     options: LedgerOptions,
     /// That of the last writer. Its statement claims only what is authentic.
     manifest: Manifest,
+    verifications: verification::Content,
 }
 
 pub fn recover_ledger(
@@ -46,6 +48,7 @@ pub fn recover_ledger(
     mut options: LedgerOptions,
 ) -> io::Result<Ledger> {
     options.disk.create_directory(directory)?;
+    let verifications = verification::Content::load_file(directory, &options);
     layout::remove_invalid_link(&directory.join(INDEX_DIRECTORY))?;
     let segment_names = options.disk.list_files(&directory.join(SEGMENT_DIRECTORY))?;
     let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
@@ -92,7 +95,7 @@ pub fn recover_ledger(
     // Another key's manifest still shows that its certificate was synced.
     let synced_head_offset = manifest.get_synced_head().map_or(0, |stored| stored.end_offset);
     let durable_bytes = durable_length.unwrap_or(synced_head_offset.min(certified_offset));
-    let mut recovery = Recovery { directory, committee, options, manifest };
+    let mut recovery = Recovery { directory, committee, options, manifest, verifications };
     // Without an authentic length, any stored byte may have been synced.
     let mut synced_offset = durable_length.unwrap_or(u64::MAX);
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
@@ -270,6 +273,7 @@ impl Recovery<'_> {
             state: RwLock::new(state),
             catalog: Mutex::new(Catalog::new(checkpoint)),
             integrity: Default::default(),
+            verifications: VerificationTable::new(self.verifications.clone()),
             anchors: Mutex::default(),
             manifest: ManifestWriter::new(directory),
             staged_end: Mutex::default(),

@@ -26,6 +26,7 @@ use super::manifest::{ManifestWriter, Statement};
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
+use super::verification::VerificationTable;
 use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions};
 
 #[derive(Debug)]
@@ -43,6 +44,7 @@ pub struct Shared {
     pub state: RwLock<State>,
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
+    pub verifications: VerificationTable,
     /// Certified headers by the end offset of their blocks; see `unit.rs`.
     pub anchors: Mutex<BTreeMap<u64, Header>>,
     pub manifest: ManifestWriter,
@@ -105,6 +107,11 @@ impl State {
         &self.frozen.as_deref().unwrap_or(&self.active).records.parent
     }
 
+    /// Returns the offset after that block.
+    pub fn get_table_end_offset(&self) -> u64 {
+        self.frozen.as_deref().unwrap_or(&self.active).records.start_offset
+    }
+
     /// Returns whether the proofs of `position` need no record of the [`Tables`]. Once false, it
     /// stays false.
     pub fn has_proof_in_memory(&self, position: Position) -> bool {
@@ -144,10 +151,15 @@ impl Shared {
 
     /// Like [`Shared::sync_head`], after the last commit.
     pub fn sync_final_head(&self) -> io::Result<()> {
-        self.run_sync(|synced| match std::mem::replace(&mut synced.is_final, true) {
-            true => Ok(()),
-            false => self.sync_files(synced),
-        })
+        let mut was_final = false;
+        self.run_sync(|synced| {
+            was_final = std::mem::replace(&mut synced.is_final, true);
+            if was_final { Ok(()) } else { self.sync_files(synced) }
+        })?;
+        if !was_final {
+            self.close_verification_table();
+        }
+        Ok(())
     }
 
     pub fn sync_files(&self, synced: &mut SyncState) -> io::Result<()> {

@@ -18,8 +18,8 @@ use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
 use parking_lot::{Mutex, RwLock};
 
 use self::run::{Record, Run};
-use crate::store::is_damage;
-use crate::{Disk, FileSystem, StorageKey};
+use crate::store::{IndexRun, is_damage};
+use crate::{DamageLog, Disk, FileSystem, StorageKey};
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
@@ -178,26 +178,41 @@ impl TradeIndex {
         Ok(Some(found))
     }
 
-    /// S1: reads every run from the device. If one is damaged, it empties the index and returns `false`.
-    pub fn check_files(
-        &self,
-        mut handle_progress: impl FnMut(u64) -> io::Result<()>,
-    ) -> io::Result<bool> {
-        let runs = self.state.read().runs.clone();
-        for run in &runs {
-            let is_current = || self.state.read().runs.iter().any(|it| Arc::ptr_eq(it, run));
-            match run.verify_file(&mut handle_progress) {
-                Err(error) if !is_damage(&error) => return Err(error),
-                // A merge retires its inputs before it deletes their files.
-                Err(error) if is_current() => {
-                    self.disk.check_directories()?;
-                    tracing::error!(%error, "the trade index is damaged; rebuilding it");
-                    return self.clear_entries().map(|()| false);
-                }
-                _ => {}
+    /// Lists the runs for a check. Damage in one empties the index, and is recorded in `damage_log`.
+    pub(crate) fn list_runs(self: &Arc<Self>, damage_log: &DamageLog) -> Vec<IndexRun> {
+        let describe_run = |run: &Arc<Run>| {
+            let (index, weak_run, damage_log) =
+                (self.clone(), Arc::downgrade(run), damage_log.clone());
+            IndexRun {
+                paths: vec![run.path.clone()],
+                verify_files: Box::new(move |mut handle_progress| {
+                    let Some(run) = weak_run.upgrade() else { return Ok(()) };
+                    match run.verify_file(&mut handle_progress) {
+                        Err(error) if is_damage(&error) => {
+                            index.handle_damage(&run, &error, &damage_log)
+                        }
+                        result => result,
+                    }
+                }),
             }
+        };
+        self.state.read().runs.iter().map(describe_run).collect()
+    }
+
+    fn handle_damage(
+        &self,
+        run: &Arc<Run>,
+        error: &io::Error,
+        damage_log: &DamageLog,
+    ) -> io::Result<()> {
+        // A merge retires its inputs before it deletes their files.
+        if !self.state.read().runs.iter().any(|current| Arc::ptr_eq(current, run)) {
+            return Ok(());
         }
-        Ok(true)
+        self.disk.check_directories()?;
+        tracing::error!(%error, "the trade index is damaged; rebuilding it");
+        damage_log.record_file(&self.directory);
+        self.clear_entries()
     }
 
     /// Empties the index, so that it is built again.

@@ -27,7 +27,7 @@ const NEW_BLOCK_COUNT: u64 = 2;
 /// What a validator opens in one directory.
 struct Store {
     ledger: Ledger,
-    trade_index: TradeIndex,
+    trade_index: std::sync::Arc<TradeIndex>,
 }
 
 #[test]
@@ -222,7 +222,8 @@ impl Store {
                 &directory.join("trade-index"),
                 kiravale_ledger::StorageKey::new(key, committee.get_ledger_id()),
                 32,
-            )?,
+            )?
+            .into(),
         })
     }
 
@@ -235,9 +236,9 @@ impl Store {
 
     /// Returns whether the validator would sign a Match.
     fn check_files(&self, source: &TestLedger) -> io::Result<bool> {
-        let mut checker = self.ledger.get_reader().create_checker(Peer::new(source));
-        let report = checker.check_ledger(None).map_err(io::Error::other)?;
-        Ok(self.trade_index.check_files(|_| Ok(()))? && report.is_some())
+        let checker = self.ledger.get_reader().create_checker(Peer::new(source));
+        let mut checker = checker.with_trade_index(self.trade_index.clone());
+        Ok(checker.check_ledger(None).map_err(io::Error::other)?.is_some())
     }
 
     fn assert_no_wrong_answer(&self, source: &TestLedger) {

@@ -1,5 +1,7 @@
 //! Edited segments: S1, verified reads and the offline scanner.
 
+mod short_check;
+
 use std::fs;
 use std::path::Path;
 

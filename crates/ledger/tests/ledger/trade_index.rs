@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use kiravale_ledger::{StorageKey, TradeIndex};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{Digest, Entry, Height, Position, RequestContent, SecretKey, Timestamp};
+
+use crate::repair::Peer;
+use crate::support::TestLedger;
 
 const LEDGER_ID: Digest = Digest([1; 32]);
 const ENTRY_COUNT: u64 = 9000;
@@ -15,9 +19,16 @@ fn get_trade_number(position: u64) -> u32 {
     (position * 7919 % 10_007).trailing_ones()
 }
 
-fn open_index(directory: &Path) -> TradeIndex {
+fn open_index(directory: &Path) -> Arc<TradeIndex> {
     TradeIndex::open(directory, StorageKey::new(&SecretKey::from_seed([1; 32]), &LEDGER_ID), 64)
         .unwrap()
+        .into()
+}
+
+fn passes_check(index: &Arc<TradeIndex>) -> bool {
+    let test = TestLedger::new(0);
+    let checker = test.ledger.get_reader().create_checker(Peer::new(&test));
+    checker.with_trade_index(index.clone()).check_ledger(None).unwrap().is_some()
 }
 
 fn fill_index(index: &TradeIndex) {
@@ -138,7 +149,7 @@ fn an_open_index_is_rebuilt_after_its_directory_is_deleted() {
     let index = open_index(directory.path());
     fill_index(&index);
     fs::remove_dir_all(directory.path()).unwrap();
-    assert!(!index.check_files(|_| Ok(())).unwrap());
+    assert!(!passes_check(&index));
     fill_index(&index);
     assert_complete(&index);
 }
@@ -153,6 +164,6 @@ fn damage_before_the_start_is_left_for_the_check_to_report() {
             true => fs::write(&path, &fs::read(&path).unwrap()[..100]).unwrap(),
             false => crate::support::flip_byte(&path, 0),
         }
-        assert!(!open_index(directory.path()).check_files(|_| Ok(())).unwrap());
+        assert!(!passes_check(&open_index(directory.path())));
     }
 }

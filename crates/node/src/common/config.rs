@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Under 1% of a core, and one pass over 2 TB in six days.
-const DEFAULT_SCRUB_MB_S: u32 = 4;
 /// Too low a value wastes capacity. Too high a one lets votes wait in the queue of the link.
 const DEFAULT_UPLINK_MBIT_S: NonZeroU32 = NonZeroU32::new(1000).unwrap();
 /// Twice what a follower needs at 40,000 records per second.
@@ -31,7 +29,8 @@ pub struct NodeConfig {
     pub is_replica: bool,
     /// The speed of its link, in Mbit/s, which limits all that it sends. The default is 1,000.
     pub uplink_mbit_s: Option<NonZeroU32>,
-    /// The rate at which the stored ledger is continuously re-read, in MB/s. The default is 4.
+    /// The rate at which the stored ledger is continuously re-read, in MB/s. The default completes a
+    /// pass a day, and is at least 4.
     pub scrub_mb_s: Option<NonZeroU32>,
     /// The rate at which one key may read, in Mbit/s. The default is 500.
     pub read_key_mbit_s: Option<NonZeroU32>,
@@ -78,8 +77,8 @@ impl NodeConfig {
         self.uplink_mbit_s.unwrap_or(DEFAULT_UPLINK_MBIT_S)
     }
 
-    pub(crate) fn get_scrub_bytes_per_s(&self) -> f64 {
-        1e6 * f64::from(self.scrub_mb_s.map_or(DEFAULT_SCRUB_MB_S, NonZeroU32::get))
+    pub(crate) fn get_scrub_bytes_per_s(&self) -> Option<f64> {
+        self.scrub_mb_s.map(|rate| 1e6 * f64::from(rate.get()))
     }
 
     /// Parses the text of a configuration file.

@@ -294,9 +294,7 @@ impl Dispatcher {
                 Action::DiscardBlocks(hashes) => {
                     ledger_commands.push(LedgerCommand::Discard(hashes))
                 }
-                Action::CheckLedger { reread_number } => {
-                    ledger_commands.push(LedgerCommand::Check { reread_number });
-                }
+                Action::CheckLedger(request) => ledger_commands.push(LedgerCommand::Check(request)),
                 Action::Refuse(requests, reason) => self.api.notify_refused(requests, reason),
                 Action::CatchUp { target_height, sources } => {
                     self.catch_up_goal.send_replace(CatchUpGoal { target_height, sources });

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use kiravale_consensus::{BuildId, Event};
+use kiravale_consensus::{BuildId, CheckRequest, Event};
 use kiravale_ledger::{
     ImportError, Ledger, LedgerBlock, LedgerSyncer, LogPruner, PendingCommit, VerifiedRange,
 };
@@ -47,9 +47,7 @@ pub enum LedgerCommand {
     Discard(Vec<Digest>),
     /// Appends a downloaded range, and replies whether it connects to the head.
     Import(Box<VerifiedRange>, oneshot::Sender<bool>),
-    Check {
-        reread_number: u64,
-    },
+    Check(CheckRequest),
     /// Syncs the ledger, stores a validator set and the one that a seal at the head starts, and replies
     /// with the newest.
     AdoptCommittee(Arc<Committee>, oneshot::Sender<Arc<Committee>>),
@@ -79,8 +77,7 @@ pub struct LedgerThread {
     pub observer: Arc<dyn LedgerObserver>,
     pub append_jobs: Arc<WorkQueue<AppendJob>>,
     pub log_pruners: Arc<WorkQueue<Pruning>>,
-    /// The `reread_number` of each requested check.
-    pub checks: Arc<WorkQueue<u64>>,
+    pub checks: Arc<WorkQueue<CheckRequest>>,
     pub membership: MembershipReceiver,
 }
 
@@ -158,9 +155,9 @@ impl LedgerThread {
                 _ = reply.send(self.adopt_committee(committee)?)
             }
             LedgerCommand::Discard(hashes) => self.ledger.discard_blocks(&hashes),
-            LedgerCommand::Check { reread_number } => {
+            LedgerCommand::Check(request) => {
                 let checks = self.checks.clone();
-                self.run_after_appends(move || checks.push(reread_number));
+                self.run_after_appends(move || checks.push(request));
             }
             LedgerCommand::PruneLog(pruning) => {
                 let pruners = self.log_pruners.clone();

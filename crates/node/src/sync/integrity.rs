@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use kiravale_consensus::Event;
+use kiravale_consensus::{CheckRequest, Event};
 use kiravale_ledger::{
     CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, LogCheck, ScanError,
     TradeIndex, VerifiedHeader, VerifiedRange,
@@ -32,6 +32,13 @@ const URGENT_BYTES_PER_S: f64 = 256e6;
 const OVERLOADED_BYTES_PER_S: f64 = 12e6;
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
+/// The default rate completes a pass in this time. That leaves four hours for stops and growth, after
+/// which a short check would have to read the overdue files.
+const PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
+/// The lowest default rate. It takes under 1% of a core.
+const MIN_SCRUB_BYTES_PER_S: f64 = 4e6;
+/// The scrub stores its progress after this many bytes, so a crash repeats at most those.
+const PROGRESS_INTERVAL_BYTES: u64 = 256 << 20;
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the two threads share.
@@ -44,9 +51,10 @@ pub struct IntegrityContext {
     pub core: CoreHandle,
     pub repair_source: RepairSource,
     pub runtime: tokio::runtime::Handle,
-    pub scrub_bytes_per_s: f64,
-    /// The `reread_number` of each requested check. Closing it stops both threads.
-    pub checks: Arc<WorkQueue<u64>>,
+    /// The configured rate of the scrub, if any.
+    pub scrub_bytes_per_s: Option<f64>,
+    /// Closing it stops both threads.
+    pub checks: Arc<WorkQueue<CheckRequest>>,
     pub state: IntegrityState,
 }
 
@@ -62,12 +70,12 @@ pub struct IntegrityState {
     is_check_running: AtomicBool,
 }
 
-/// A whole re-read that passed, with the checks that have extended it.
+/// A re-read that passed, with the checks that have extended it.
 #[derive(Clone, Copy)]
 struct Reread {
     number: u64,
     report: CheckReport,
-    /// A later check reads everything again, so that a Match rests on as recent a read as is cheap.
+    /// A later check repeats the re-read, so that a Match rests on as recent a read as is cheap.
     expires_at: Instant,
 }
 
@@ -88,6 +96,12 @@ struct Scrubber<'a> {
     watch_at: Instant,
     /// Whether a full check was due at the start of the pass.
     is_urgent: bool,
+    /// The rate of the pass.
+    bytes_per_s: f64,
+    /// The end of the last pause, or the start of the pass.
+    resumed_at: Instant,
+    /// The bytes that were read since the progress was last stored.
+    unstored_bytes: u64,
     /// Damage that opening the ledger found. Catch-up repairs it before the validator votes.
     startup_report: Option<DamageReport<'a>>,
 }
@@ -108,14 +122,14 @@ impl IntegrityContext {
     pub fn run_check_thread(&self) -> io::Result<()> {
         lower_thread_priority();
         let (mut last_reread, mut generation) = (None, 0);
-        while let Some(numbers) = self.checks.take_all(None) {
-            let Some(&number) = numbers.last() else { continue };
+        while let Some(requests) = self.checks.take_all(None) {
+            let Some(&request) = requests.last() else { continue };
             // Each core numbers its re-reads from the start.
             if std::mem::replace(&mut generation, self.core.get_generation()) != generation {
                 last_reread = None;
             }
             self.state.is_check_running.store(true, Ordering::Relaxed);
-            let result = self.extend_reread(generation, number, last_reread.take());
+            let result = self.extend_reread(generation, request, last_reread.take());
             self.state.is_check_running.store(false, Ordering::Relaxed);
             match result {
                 Ok(Some(reread)) => {
@@ -131,22 +145,27 @@ impl IntegrityContext {
 
     /// Re-reads the whole ledger on the calling thread. It returns `None` after a repair or a failure.
     pub fn check_whole_ledger(&self) -> Option<CheckReport> {
-        self.check_all_files(URGENT_BYTES_PER_S).ok()?
+        self.check_files(URGENT_BYTES_PER_S, false).ok()?
     }
 
     /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
     pub fn run_scrub_thread(&self, lost_positions: Option<Range<Position>>) -> io::Result<()> {
         lower_thread_priority();
-        let mut checker = self.reader.create_checker(Scrubber {
+        let scrubber = Scrubber {
             repairer: Repairer { context: self, bytes_per_s: f64::INFINITY, report: None },
             watcher: self.create_checker(URGENT_BYTES_PER_S),
             watch_at: Instant::now(),
             is_urgent: false,
+            bytes_per_s: MIN_SCRUB_BYTES_PER_S,
+            resumed_at: Instant::now(),
+            unstored_bytes: 0,
             startup_report: lost_positions.map(|positions| self.open_report(&positions)),
-        });
+        };
+        let mut checker =
+            self.reader.create_checker(scrubber).with_trade_index(self.trade_index.clone());
         let error = loop {
             let result = checker.get_handler().wait_for_pass().map_err(ScanError::Io);
-            let result = result.and_then(|()| Ok(self.check_other_files(checker.get_handler())?));
+            let result = result.and_then(|()| Ok(self.restore_identity_files()?));
             let result = result.and_then(|_| checker.scrub_ledger());
             checker.get_handler().repairer.report = None;
             match result {
@@ -158,25 +177,27 @@ impl IntegrityContext {
         self.convert_failure(error)
     }
 
-    /// Extends `last` to the head or, unless it has `number` and is recent, reads everything.
+    /// Extends `last` to the head or, unless it has the number of `request` and is recent, reads anew.
     fn extend_reread(
         &self,
         generation: u64,
-        number: u64,
+        request: CheckRequest,
         last: Option<Reread>,
     ) -> Result<Option<Reread>, ScanError> {
-        let started_at = Instant::now();
+        let (CheckRequest { reread_number: number, is_short }, started_at) =
+            (request, Instant::now());
         if let Some(last) =
             last.filter(|last| last.number == number && started_at < last.expires_at)
         {
             let report = self.create_checker(f64::INFINITY).check_ledger(Some(&last.report))?;
             return Ok(report.map(|report| Reread { report, ..last }));
         }
-        let Some(report) = self.check_all_files(f64::INFINITY)? else { return Ok(None) };
+        // A finding in the vote log makes a short check read every file.
         self.check_vote_log(generation)?;
+        let Some(report) = self.check_files(f64::INFINITY, is_short)? else { return Ok(None) };
         let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
         if last.is_none_or(|last| last.number != number) {
-            tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
+            tracing::info!(%height, read_bytes, ?duration, is_short, "the stored ledger is intact");
         }
         // A seal needs a recent Match of all validators at once, so their repeated re-reads may
         // together take only half of the time.
@@ -185,12 +206,16 @@ impl IntegrityContext {
         Ok(Some(Reread { number, report, expires_at }))
     }
 
-    fn check_all_files(&self, bytes_per_s: f64) -> Result<Option<CheckReport>, ScanError> {
-        let mut checker = self.create_checker(bytes_per_s);
-        match self.check_other_files(checker.get_handler())? {
-            true => checker.check_ledger(None),
-            false => Ok(None),
+    fn check_files(
+        &self,
+        bytes_per_s: f64,
+        is_short: bool,
+    ) -> Result<Option<CheckReport>, ScanError> {
+        if !self.restore_identity_files()? {
+            return Ok(None);
         }
+        let mut checker = self.create_checker(bytes_per_s);
+        if is_short { checker.check_unverified_files() } else { checker.check_ledger(None) }
     }
 
     /// Returns once the device holds the vote log, which is rewritten from memory if need be.
@@ -227,18 +252,16 @@ impl IntegrityContext {
         }))?
     }
 
-    /// Checks and repairs the files outside the ledger's directory. Returns whether they were intact.
-    fn check_other_files(&self, handler: &mut impl CheckHandler) -> io::Result<bool> {
-        let mut names = self.identity_files.lock().restore_files()?;
-        if !self.trade_index.check_files(|byte_count| handler.handle_progress(byte_count))? {
-            names.push(DataDirectory::TRADE_INDEX_DIRECTORY);
-        }
+    /// Checks and repairs the files of the data directory itself. Returns whether they were intact.
+    fn restore_identity_files(&self) -> io::Result<bool> {
+        let names = self.identity_files.lock().restore_files()?;
         names.iter().for_each(|name| self.reader.get_damage_log().record_file(name.as_ref()));
         Ok(names.is_empty())
     }
 
     fn create_checker(&self, bytes_per_s: f64) -> LedgerChecker<Repairer<'_>> {
-        self.reader.create_checker(Repairer { context: self, bytes_per_s, report: None })
+        let repairer = Repairer { context: self, bytes_per_s, report: None };
+        self.reader.create_checker(repairer).with_trade_index(self.trade_index.clone())
     }
 
     fn open_report(&self, positions: &Range<Position>) -> DamageReport<'_> {
@@ -359,15 +382,30 @@ impl Scrubber<'_> {
 }
 
 impl CheckHandler for Scrubber<'_> {
+    fn handle_pass_start(&mut self, byte_count: u64) {
+        let configured_rate = self.repairer.context.scrub_bytes_per_s;
+        let rate = configured_rate.unwrap_or_else(|| compute_default_rate(byte_count));
+        self.bytes_per_s = if self.is_urgent { rate.max(URGENT_BYTES_PER_S) } else { rate };
+        self.resumed_at = Instant::now();
+    }
+
     /// A pass is interrupted after a repair, and when a full check becomes due or is done.
     fn handle_progress(&mut self, byte_count: u64) -> io::Result<()> {
         let context = self.repairer.context;
         if context.reader.is_full_check_due() != self.is_urgent || self.repairer.report.is_some() {
             return Err(io::ErrorKind::Interrupted.into());
         }
-        let bytes_per_s =
-            if self.is_urgent { URGENT_BYTES_PER_S } else { context.scrub_bytes_per_s };
-        self.watch_until(Instant::now() + compute_pause(byte_count, bytes_per_s))
+        self.unstored_bytes += byte_count;
+        if self.unstored_bytes >= PROGRESS_INTERVAL_BYTES {
+            self.unstored_bytes = 0;
+            if let Err(error) = context.reader.store_verification_times() {
+                tracing::warn!(%error, "cannot store the progress of the scrub");
+            }
+        }
+        let deadline = self.resumed_at + compute_pause(byte_count, self.bytes_per_s);
+        self.watch_until(deadline.max(Instant::now()))?;
+        self.resumed_at = Instant::now();
+        Ok(())
     }
 
     fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
@@ -381,4 +419,24 @@ impl CheckHandler for Scrubber<'_> {
 
 fn compute_pause(byte_count: u64, bytes_per_s: f64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / bytes_per_s)
+}
+
+/// Returns the bytes per second of a scrub pass over `byte_count` bytes.
+fn compute_default_rate(byte_count: u64) -> f64 {
+    (byte_count as f64 / PASS_DURATION.as_secs_f64()).max(MIN_SCRUB_BYTES_PER_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_ledger::LedgerOptions;
+
+    use super::*;
+
+    #[test]
+    fn default_scrub_verifies_a_ledger_of_any_size_before_its_records_expire() {
+        for byte_count in [0, 1 << 30, 300 << 30, 2500 << 30, 20_000 << 30] {
+            let duration = compute_pause(byte_count, compute_default_rate(byte_count));
+            assert!(duration + PASS_INTERVAL < LedgerOptions::default().max_verification_age);
+        }
+    }
 }

@@ -162,6 +162,7 @@ impl Services {
             api_runtime,
         };
         monitor.probes.watch_runtime("api");
+        monitor.probes.watch_background_threads();
         monitor.probes.watch_consumer("core", services.core.inbox.clone());
         monitor.probes.watch_consumer("vote-log", services.log_queue.commands.clone());
         services.spawn_storage_threads(environment, ledger)?;

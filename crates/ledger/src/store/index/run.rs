@@ -267,6 +267,10 @@ impl Run {
         Ok(())
     }
 
+    pub fn list_paths(&self) -> Vec<PathBuf> {
+        vec![self.pages.get_path().to_owned(), self.filter.get_path().to_owned()]
+    }
+
     /// Fails unless the device holds both files as they were written.
     pub fn verify_files(
         &self,

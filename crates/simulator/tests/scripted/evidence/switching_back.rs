@@ -49,6 +49,46 @@ fn every_validator_starts_one_whole_reread_when_a_bft_epoch_begins() {
     });
 }
 
+/// S1: a set change does not hide the fault that has ended optimistic mode.
+#[test]
+fn reread_is_short_only_after_planned_stops_and_set_changes() {
+    run_optimistic(|script| {
+        assert!(script.stop_node(0)?);
+        script.start_node(0)?;
+        script.wait_for_optimistic_mode()?;
+        // Node 0 starts one in each of its two processes.
+        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
+        for (set_number, has_fault) in [(1, false), (2, true)] {
+            if has_fault {
+                script.inject_abort(1);
+                script.run_for_ms(500)?;
+            }
+            let action = script.prepare_rotation(0);
+            crate::governance::pass_action(script, action, &[0])?;
+            crate::governance::wait_for_set(script, &[0, 1, 2, 3], set_number)?;
+            script.wait_for_optimistic_mode()?;
+            assert_eq!(script.count_branch("ledger_reread_is_short"), 5 + 4);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn flag_within_a_planned_epoch_makes_every_validator_read_its_whole_ledger() {
+    run_optimistic(|script| {
+        assert!(script.stop_node(0)?);
+        script.start_node(0)?;
+        script
+            .wait_until("all have re-read", |it| it.count_branch("ledger_reread_is_short") == 5)?;
+        let reread_count = script.count_branch("ledger_reread");
+        convict_of_double_vote(script, 1)?;
+        script.run_for_ms(500)?;
+        assert_eq!(script.count_branch("ledger_reread"), reread_count + 4);
+        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
+        Ok(())
+    });
+}
+
 /// S1: the epoch's own re-read has ended before the flag.
 #[test]
 fn flag_within_a_bft_epoch_makes_its_validator_reread_again() {
