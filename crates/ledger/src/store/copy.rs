@@ -1,15 +1,14 @@
 //! Verified, incremental copies of a ledger directory, for backups and restores.
 
+use std::io;
 use std::ops::Range;
 
 use kiravale_types::merkle::Frontier;
 
-use super::block_codec::encode_block;
+use super::block_codec::count_block_bytes;
 use super::certificate_gaps::DueCounter;
-use super::certificates::StoredHead;
-use super::long_commit::WRITE_BYTES;
 use super::scan::ScanStart;
-use crate::{ImportError, Ledger, LedgerBlock, LedgerScanner, LedgerSource, ScanError, TornWrites};
+use crate::{ImportError, Ledger, PlannedReopening, VerifiedRange, LedgerScanner, LedgerSource, ScanError, TornWrites};
 
 impl Ledger {
     /// Durably appends the blocks that `source` has beyond this ledger. Each is verified first. After
@@ -23,14 +22,16 @@ impl Ledger {
         let (shared, parent) = (&self.shared, self.get_chain_state().header);
         let frontier = Frontier::load(parent.entry_count, |it| shared.get_subtree_hash(it))?;
         let start = ScanStart { offset: shared.get_byte_count(), parent, frontier };
-        let mut scanner = LedgerScanner::open_at(source.clone(), start)?;
-        self.copy_commits(&mut scanner, handle_progress)?;
+        let mut scanner = LedgerScanner::open_at(source.clone(), start.clone())?;
+        let result = self.copy_commits(&mut scanner, start, handle_progress);
+        self.shared.sync_head()?;
+        result?;
         Ok(scanner.get_torn_writes().clone())
     }
 
     /// Returns a scanner that reads this ledger's files as a restore does, from the block at `offset` of
     /// the stream.
-    pub fn scan_stored_blocks(&self, offset: u64) -> std::io::Result<LedgerScanner> {
+    pub fn scan_stored_blocks(&self, offset: u64) -> io::Result<LedgerScanner> {
         let head = self.shared.state.read().head.clone();
         let start = match &head {
             _ if offset == 0 => self.shared.load_scan_start(None)?,
@@ -42,82 +43,49 @@ impl Ledger {
         LedgerScanner::open_at(source, start)
     }
 
+    /// Imports each commit of `scanner`, which is at `start`. One that may not fit in memory is divided.
     fn copy_commits(
         &mut self,
         scanner: &mut LedgerScanner,
+        mut start: ScanStart,
         mut handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
-        let mut copy_commits = || {
-            let (mut blocks, mut counter) = (Vec::new(), DueCounter::default());
-            while let Some(block) = scanner.read_block(&mut handle_progress).transpose()? {
-                let head = scanner.find_certificate(&block);
-                counter.add_block(&block, self.shared.options.certificate_interval_bytes);
-                blocks.push(block);
-                if let Some(head) = head {
-                    self.import_commits(vec![(blocks, head)]).map_err(|error| match error {
-                        ImportError::Io(error) => error,
-                        error => std::io::Error::other(error),
-                    })?;
-                } else if counter.exceeds_one_commit() {
-                    self.copy_long_commit(blocks, scanner, &mut handle_progress)?;
-                } else {
-                    continue;
-                }
-                (blocks, counter) = Default::default();
-            }
-            Ok(())
-        };
-        let result = copy_commits();
-        self.shared.sync_head()?;
-        result
-    }
-
-    /// Appends `blocks` and the further ones up to the next certificate, which may not fit in memory.
-    /// It only writes them, and recovery then verifies and indexes them as a stream.
-    fn copy_long_commit(
-        &mut self,
-        blocks: Vec<LedgerBlock>,
-        scanner: &mut LedgerScanner,
-        handle_progress: &mut impl FnMut(Range<u64>),
-    ) -> Result<(), ScanError> {
-        let height = self.get_chain_state().header.height;
-        tracing::warn!(%height, "the source has lost the certificates after this block");
-        let shared = self.shared.clone();
-        self.begin_long_commit()?;
-        let result = self.write_long_commit(blocks, scanner, handle_progress);
-        *self = Self::open(&shared.directory, shared.get_committee(), shared.options.clone())?;
-        if result? != self.shared.get_byte_count() {
-            return Err(std::io::Error::other(format!(
-                "the copied blocks after height {height} are unreadable"
-            ))
-            .into());
+        let (mut blocks, mut counter, mut offset) = (Vec::new(), DueCounter::default(), start.offset);
+        while let Some(block) = scanner.read_block(&mut handle_progress).transpose()? {
+            let head = scanner.find_certificate(&block);
+            counter.add_block(&block, self.shared.options.certificate_interval_bytes);
+            offset += count_block_bytes(&block);
+            let is_last = head.is_some() || counter.exceeds_one_commit();
+            let end = is_last.then(|| ScanStart::new_after(&block, offset));
+            blocks.push(block);
+            let Some(end) = end else { continue };
+            let (commits, tail) = match head {
+                Some(head) => (vec![(blocks, head)], Vec::new()),
+                None => (Vec::new(), blocks),
+            };
+            let start = std::mem::replace(&mut start, end.clone());
+            self.import_and_reopen(VerifiedRange { start, end, commits, tail })?;
+            (blocks, counter) = Default::default();
         }
         Ok(())
     }
 
-    /// Returns the new length of the block stream.
-    fn write_long_commit(
-        &self,
-        blocks: Vec<LedgerBlock>,
-        scanner: &mut LedgerScanner,
-        handle_progress: &mut impl FnMut(Range<u64>),
-    ) -> Result<u64, ScanError> {
-        let (shared, mut bytes, mut blocks) = (&self.shared, Vec::new(), blocks.into_iter());
-        let mut end_offset = shared.get_byte_count();
-        loop {
-            let block = blocks.next().map(Ok).or_else(|| scanner.read_block(handle_progress));
-            let block = block.expect("a scan ends at a certificate or with an error")?;
-            let head = scanner.find_certificate(&block);
-            encode_block(&block, &mut bytes);
-            if head.is_some() || bytes.len() >= WRITE_BYTES {
-                shared.segments.overwrite_bytes(&shared.options.disk, end_offset, &bytes, true)?;
-                end_offset += bytes.len() as u64;
-                bytes.clear();
-            }
-            if let Some(head) = head {
-                self.finish_long_commit(&StoredHead { end_offset, head })?;
-                return Ok(end_offset);
-            }
+    /// Imports `range`, and reopens the ledger if that has stored staged blocks.
+    fn import_and_reopen(&mut self, range: VerifiedRange) -> io::Result<()> {
+        let (shared, end_offset) = (self.shared.clone(), range.end.offset);
+        match self.import(range) {
+            Ok(_) => return Ok(()),
+            Err(ImportError::Io(error)) if PlannedReopening::find_cause(&error).is_some() => {}
+            Err(ImportError::Io(error)) => return Err(error),
+            Err(error) => return Err(io::Error::other(error)),
         }
+        let height = self.get_chain_state().header.height;
+        tracing::warn!(%height, "the source has lost the certificates after this block");
+        *self = Self::open(&shared.directory, shared.get_committee(), shared.options.clone())?;
+        if end_offset != self.shared.get_byte_count() {
+            let message = format!("the copied blocks after height {height} are unreadable");
+            return Err(io::Error::other(message));
+        }
+        Ok(())
     }
 }

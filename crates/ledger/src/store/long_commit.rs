@@ -19,7 +19,7 @@ use super::certificates::StoredHead;
 use super::shared::Shared;
 use crate::{ImportError, Ledger, LedgerBlock, LedgerReader, PlannedReopening};
 
-pub const WRITE_BYTES: usize = 16 << 20;
+const WRITE_BYTES: usize = 16 << 20;
 const REOPENING_REASON: &str = "the sources of the new blocks have lost their certificates";
 
 /// Imported blocks that wait for their certificate. They do not survive the [`Ledger`].
@@ -78,21 +78,6 @@ impl Ledger {
         self.staged.take_if(|staged| staged.chain_state.header.height <= height);
     }
 
-    /// Syncs the head, and ends all other writes to the files. The ledger is then unusable.
-    pub(super) fn begin_long_commit(&self) -> io::Result<()> {
-        self.appender.wait_for_checkpoint();
-        self.shared.sync_head()?;
-        self.shared.record_reopening(REOPENING_REASON);
-        self.shared.close_files();
-        Ok(())
-    }
-
-    /// Stores the certificate of the blocks that have been written durably since [`Self::begin_long_commit`].
-    pub(super) fn finish_long_commit(&self, head: &StoredHead) -> io::Result<()> {
-        self.shared.certificates.store_head_after_gap(head)?;
-        self.shared.sync_files(&mut self.shared.sync_lock.lock())
-    }
-
     /// Returns the staged blocks and `blocks`, which end at `head`, if they are in memory. Otherwise it
     /// stores them and stops the ledger.
     fn complete_staging(
@@ -124,13 +109,17 @@ impl Ledger {
         Ok(staged.append_blocks(blocks, shared).inspect_err(|it| shared.record_failure(it))?)
     }
 
+    /// Ends all other writes to the files first. The ledger is then unusable.
     fn store_staged_file(
         &self,
         file: &File,
         offsets: Range<u64>,
         head: Arc<CertifiedHead>,
     ) -> io::Result<()> {
-        self.begin_long_commit()?;
+        self.appender.wait_for_checkpoint();
+        self.shared.sync_head()?;
+        self.shared.record_reopening(REOPENING_REASON);
+        self.shared.close_files();
         for offset in offsets.clone().step_by(WRITE_BYTES) {
             let (start, length) =
                 (offset - offsets.start, (offsets.end - offset).min(WRITE_BYTES as u64));
@@ -150,7 +139,9 @@ impl Ledger {
                 true,
             )?;
         }
-        self.finish_long_commit(&StoredHead { end_offset: offsets.end, head })
+        let head = StoredHead { end_offset: offsets.end, head };
+        self.shared.certificates.store_head_after_gap(&head)?;
+        self.shared.sync_files(&mut self.shared.sync_lock.lock())
     }
 }
 

@@ -1,6 +1,7 @@
 //! One client and three servers on loopback, with blocks larger than a range.
 
 mod certificate_gaps;
+mod frozen_format;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
