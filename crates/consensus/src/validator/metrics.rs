@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Validator;
+use crate::policy::BUSY_BYTES_PER_S;
 
 /// A snapshot. No rule reads it.
 #[derive(Debug, Default, Clone)]
@@ -11,9 +12,21 @@ pub struct CoreMetrics {
     pub gauges: Vec<(&'static str, &'static str, f64)>,
     /// How often each complaint, nullification, fallback and penalty has occurred.
     pub event_counts: BTreeMap<&'static str, u64>,
+    /// D5: the bytes per second at which the driver may serve downloads, or `None` for no limit.
+    pub catch_up_rate_limit: Option<u64>,
 }
 
 impl Validator {
+    /// D5: while live traffic queues, downloads get the rate of the lanes. So q sources give each of f
+    /// peers twice the ledger's growth. Without commits, the quorum may wait for a download.
+    fn get_catch_up_rate_limit(&self) -> Option<u64> {
+        let (env, committed_at) = (&self.context.env, self.context.chain.get_committed_at());
+        let is_congested = env.get_congestion() > env.config.get_min_pacing_interval() / 4;
+        let is_committing = env.get_time() < committed_at + env.timing.commit_timeout;
+        let rate = env.grants.get_total_rate();
+        (is_congested && is_committing && rate > BUSY_BYTES_PER_S).then_some(rate)
+    }
+
     /// Returns the metrics at the last poll.
     pub fn collect_metrics(&self) -> CoreMetrics {
         let env = &self.context.env;
@@ -56,6 +69,7 @@ impl Validator {
         CoreMetrics {
             gauges: rates.into_iter().chain(durations).collect(),
             event_counts: env.diagnostics.branch_counts.clone(),
+            catch_up_rate_limit: self.get_catch_up_rate_limit(),
         }
     }
 }

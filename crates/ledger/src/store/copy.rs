@@ -8,7 +8,10 @@ use kiravale_types::merkle::Frontier;
 use super::block_codec::count_block_bytes;
 use super::certificate_gaps::DueCounter;
 use super::scan::ScanStart;
-use crate::{ImportError, Ledger, PlannedReopening, VerifiedRange, LedgerScanner, LedgerSource, ScanError, TornWrites};
+use crate::{
+    ImportError, Ledger, LedgerScanner, LedgerSource, PlannedReopening, ScanError, TornWrites,
+    VerifiedRange,
+};
 
 impl Ledger {
     /// Durably appends the blocks that `source` has beyond this ledger. Each is verified first. After
@@ -50,7 +53,8 @@ impl Ledger {
         mut start: ScanStart,
         mut handle_progress: impl FnMut(Range<u64>),
     ) -> Result<(), ScanError> {
-        let (mut blocks, mut counter, mut offset) = (Vec::new(), DueCounter::default(), start.offset);
+        let (mut blocks, mut counter, mut offset) =
+            (Vec::new(), DueCounter::default(), start.offset);
         while let Some(block) = scanner.read_block(&mut handle_progress).transpose()? {
             let head = scanner.find_certificate(&block);
             counter.add_block(&block, self.shared.options.certificate_interval_bytes);

@@ -279,6 +279,32 @@ mod tests {
         Transport::new(Membership { committee, key, is_voter: false }, std::num::NonZeroU32::MAX)
     }
 
+    /// A validator of any earlier protocol must decode these frames, so a failure here calls for no
+    /// new fixture after a release.
+    #[tokio::test]
+    async fn greeting_and_changes_keep_their_frozen_format() {
+        let mut fixture = &include_bytes!("../../tests/fixtures/set_exchange.bin")[..];
+        let first = TestConsortium::new(5, 0);
+        let (second, _) = first.change_validator_set(Height(1), &[0, 1, 2, 3]);
+        let exchange = SetExchange::new(first.committee.clone(), first.validator_keys[0].clone());
+        exchange.set_next_key(Some(first.validator_keys[1].clone()));
+        let binding = ChannelBinding { keying_material: [7; 32], is_dialer: true };
+        let (greeting, mut frames) =
+            (exchange.sign_greeting(&second.committee, &binding), Vec::new());
+        write_value(&mut frames, &greeting).await.unwrap();
+        send_changes(&mut frames, &second.committee, 0, || true).await.unwrap();
+        if frames != fixture {
+            let path =
+                std::env::temp_dir().join(format!("set_exchange_{}.bin", std::process::id()));
+            std::fs::write(&path, frames).unwrap();
+            panic!("the frames in {path:?} differ from tests/fixtures/set_exchange.bin");
+        }
+        let Greeting { set_number, .. } =
+            read_value(&mut fixture, MAX_GREETING_BYTES).await.unwrap();
+        exchange.receive_changes(&mut fixture, first.committee, set_number).await.unwrap();
+        assert_eq!(exchange.get_committee().get_size(), 4);
+    }
+
     #[tokio::test]
     async fn changes_pass_in_either_direction_and_only_to_a_key_of_the_newest_set() {
         let first = TestConsortium::new(5, 0);

@@ -232,6 +232,7 @@ impl CoreHandle {
     pub(crate) fn reset_status(&self, status: Status) {
         *self.unreachable_peers.lock() = ValidatorSet::default();
         *self.durably_accused.lock() = ValidatorSet::default();
+        self.metrics.core.lock().catch_up_rate_limit = None;
         self.publish_catch_up(None);
         self.publish_status(Arc::new(status));
     }

@@ -119,7 +119,9 @@ impl Timing {
         {
             self.verifier_round_trip = round_trip;
         }
-        let queueing_delay = compute_median(alive().map(|peer| peers.get_queueing_delay(peer)));
+        // D5: a download fills the link of a peer that is behind, and no commit waits for that peer.
+        let current = || alive().filter(|&peer| peer == config.own_index || !peers.is_behind(peer));
+        let queueing_delay = compute_median(current().map(|peer| peers.get_queueing_delay(peer)));
         let target = config.get_min_pacing_interval()
             + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY)
             + SATURATED_PACING_GAIN * queueing_delay.saturating_sub(SATURATED_QUEUEING_DELAY);
@@ -128,6 +130,6 @@ impl Timing {
             Some(heartbeat) => Duration::from_millis(heartbeat.pacing_interval_ms.into()),
             None => self.pacing_interval,
         };
-        self.block_interval = compute_median(alive().map(get_interval)).min(MAX_PACING_INTERVAL);
+        self.block_interval = compute_median(current().map(get_interval)).min(MAX_PACING_INTERVAL);
     }
 }

@@ -129,10 +129,10 @@ impl Client {
             };
             let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
             let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
-            let goal = self.goal.clone();
-            let get_sources = move || match goal.borrow().sources.as_slice() {
-                [] => sources.clone(),
-                current_sources => current_sources.to_vec(),
+            let (goal, core) = (self.goal.clone(), self.context.core.clone());
+            let get_sources = move || {
+                let holders = goal.borrow().list_holders(&core.get_status(), end.height);
+                if holders.is_empty() { sources.clone() } else { holders }
             };
             let task = tokio::spawn(download_range(self.requester.clone(), offer, get_sources));
             slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
@@ -255,11 +255,12 @@ impl Client {
         self.requester.lock_selector().exclude_source(source);
     }
 
+    /// Returns the sources of range headers. A peer that also downloads would end each range early.
     fn get_sources(&self) -> Vec<ValidatorIndex> {
-        let mut sources = self.goal.borrow().sources.clone();
-        let selector = self.requester.lock_selector();
-        sources.retain(|&source| !selector.is_excluded(source));
-        sources
+        let mut goal = self.goal.borrow().clone();
+        goal.sources.retain(|&source| !self.requester.lock_selector().is_excluded(source));
+        let holders = goal.list_holders(&self.context.core.get_status(), goal.target_height);
+        if holders.is_empty() { goal.sources } else { holders }
     }
 
     fn take_sample(&self) -> Sample {

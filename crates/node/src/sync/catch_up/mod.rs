@@ -13,6 +13,7 @@ mod first_request;
 mod followers;
 mod hedging;
 mod height_polling;
+mod pacing;
 mod progress;
 mod repair;
 mod requests;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use kiravale_consensus::Status;
 use kiravale_ledger::{LedgerReader, RangeHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
@@ -54,6 +56,8 @@ const RANGE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.
 const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
+/// A current peer commits fewer blocks between two of its heartbeats.
+const MAX_UNREPORTED_BLOCK_COUNT: u64 = 64;
 /// The most block headers in one response.
 const MAX_ANCESTOR_COUNT: u64 = 512;
 
@@ -133,6 +137,19 @@ enum Response {
     Unavailable,
     Height(Height),
     Ancestors(Vec<Header>),
+}
+
+impl CatchUpGoal {
+    /// Returns the sources that probably have the block at `height`. A peer that is itself far behind
+    /// serves what it has imported.
+    fn list_holders(&self, status: &Status, height: Height) -> Vec<ValidatorIndex> {
+        let min_height =
+            height.0.min(self.target_height.0.saturating_sub(MAX_UNREPORTED_BLOCK_COUNT));
+        let is_holder = |source: &ValidatorIndex| {
+            status.peers.get(source.as_usize()).is_none_or(|peer| peer.height.0 >= min_height)
+        };
+        self.sources.iter().copied().filter(is_holder).collect()
+    }
 }
 
 impl CatchUp {

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
@@ -19,8 +20,10 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::chunk::{ChunkContent, EncodedChunk};
 use super::followers::FollowerLocks;
+use super::pacing::ChunkPacer;
 use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
+use crate::common::core_handle::CoreHandle;
 use crate::common::membership::MembershipReceiver;
 
 /// A peer's further requests get [`Response::Unavailable`].
@@ -42,6 +45,8 @@ pub struct Responder {
     transport: Transport,
     reader: LedgerReader,
     membership: MembershipReceiver,
+    core: CoreHandle,
+    pacer: ChunkPacer,
     read_permits: Semaphore,
     pub(super) follower_locks: FollowerLocks,
     #[cfg(feature = "fault-injection")]
@@ -54,6 +59,8 @@ impl Server {
             transport: context.transport.clone(),
             reader: context.reader.clone(),
             membership: context.membership.clone(),
+            core: context.core.clone(),
+            pacer: ChunkPacer::new(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             follower_locks: FollowerLocks::default(),
             #[cfg(feature = "fault-injection")]
@@ -93,13 +100,13 @@ impl Responder {
     }
 
     /// Returns `None` if the request has timed out.
-    pub(super) async fn answer_request<T: Send + 'static>(
+    pub(super) async fn answer_request(
         self: &Arc<Self>,
         request: Request,
         received_at: Instant,
-        encode_frame: impl FnOnce(Response) -> T + Send + 'static,
-    ) -> Option<T> {
-        let _permit = self.read_permits.acquire().await.ok()?;
+        encode_frame: impl FnOnce(Response) -> Bytes + Send + 'static,
+    ) -> Option<Bytes> {
+        let permit = self.read_permits.acquire().await.ok()?;
         if received_at.elapsed() >= Duration::from_millis(request.timeout_ms.into()) {
             return None;
         }
@@ -110,7 +117,13 @@ impl Responder {
                 Response::Unavailable
             }))
         });
-        task.await.ok()
+        let frame = task.await.ok()?;
+        drop(permit);
+        if matches!(request.query, Query::Chunk { .. }) {
+            let get_rate_limit = || self.core.metrics.core.lock().catch_up_rate_limit;
+            self.pacer.wait_for_turn(frame.len(), get_rate_limit).await;
+        }
+        Some(frame)
     }
 
     fn read_response(

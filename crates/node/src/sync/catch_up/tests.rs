@@ -407,3 +407,15 @@ async fn count_served_blocks(
     let Response::Header { header, .. } = decode(&answer).unwrap() else { return Some(0) };
     Some(header.blocks.len())
 }
+
+#[test]
+fn a_peer_that_downloads_is_a_source_only_of_the_blocks_that_it_has() {
+    let build_peer =
+        |height| kiravale_consensus::PeerStatus { height: Height(height), ..Default::default() };
+    let status = Status { peers: [300, 990, 1000].map(build_peer).into(), ..Status::default() };
+    let goal = CatchUpGoal { target_height: Height(1000), sources: SOURCES.into() };
+    assert_eq!(goal.list_holders(&status, Height(300)), SOURCES);
+    for height in [301, 1005] {
+        assert_eq!(goal.list_holders(&status, Height(height)), SOURCES[1..]);
+    }
+}
