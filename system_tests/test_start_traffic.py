@@ -16,6 +16,8 @@ from system_tests.test_set_changes import get_first_address
 VALIDATOR_COUNT = 31
 # The lower index dials, so all links of the last validator pass through its peer address.
 LAST_VALIDATOR = VALIDATOR_COUNT - 1
+# Three TLS handshakes, path probes and certificates.
+MAX_FIXED_BYTES_PER_PEER = 40_000
 GAP_BYTES = 100_000
 # That of Ethernet. On loopback the probes of larger datagrams would arrive, and inflate the count.
 MAX_DATAGRAM_BYTES = 1472
@@ -112,6 +114,6 @@ def test_a_start_among_31_validators_receives_at_most_twice_its_gap(tmp_path: Pa
         with (path / "config.toml").open("a") as config:
             config.write(f'\npeer_listen_address = "{TARGET_HOST}:{port}"\n')
         byte_count = asyncio.run(count_start_bytes(devnet, CountingProxy(port)))
-    assert byte_count > GAP_BYTES
+    assert GAP_BYTES < byte_count < 2 * GAP_BYTES + VALIDATOR_COUNT * MAX_FIXED_BYTES_PER_PEER
     if byte_count > 2 * GAP_BYTES:
         pytest.fail(f"it received {byte_count} bytes for a gap of {GAP_BYTES}")
