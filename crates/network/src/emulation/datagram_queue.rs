@@ -1,13 +1,11 @@
 //! Delay, jitter, loss and the bandwidth limit for outgoing datagrams.
 
-use std::collections::{BTreeMap, HashMap};
-use std::future::poll_fn;
-use std::net::SocketAddr;
-use std::task::{Poll, Waker};
+use std::collections::BTreeMap;
+use std::task::Context;
 
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::EmulatedLink;
@@ -15,11 +13,9 @@ use super::delay_line::{TIMER_LEAD, Timer};
 use super::tcp_model::Path;
 use crate::session::Datagrams;
 
-/// The state of the path to each destination.
-#[derive(Default)]
-pub(crate) struct DatagramPaths(Mutex<HashMap<SocketAddr, PathState>>);
-
-struct PathState {
+/// The path to one destination.
+pub(crate) struct DatagramPath {
+    link: EmulatedLink,
     random: SmallRng,
     /// That of the last datagram, because jitter does not reorder a link.
     arrival_time: Instant,
@@ -27,52 +23,53 @@ struct PathState {
 }
 
 /// Items in flight. Each stands for consecutive datagrams.
-pub(crate) struct DelayQueue<T>(Mutex<State<T>>);
-
-struct State<T> {
+pub(crate) struct DelayQueue<T> {
     /// By arrival time, then in the order of sending.
     arrivals: BTreeMap<(Instant, u64), T>,
     sent_count: u64,
+    /// The earliest arrival time, and whether the timer has yet to be set to it.
+    deadline: Option<Instant>,
+    is_deadline_new: bool,
     timer: Timer,
-    waker: Option<Waker>,
 }
 
 impl<T> Default for DelayQueue<T> {
     fn default() -> Self {
-        let (arrivals, sent_count, timer, waker) = Default::default();
-        Self(Mutex::new(State { arrivals, sent_count, timer, waker }))
+        let (arrivals, sent_count, deadline, is_deadline_new, timer) = Default::default();
+        Self { arrivals, sent_count, deadline, is_deadline_new, timer }
     }
 }
 
-impl DatagramPaths {
-    /// Returns the arrival time and those of `datagrams` that arrive, or `None` if `link` is blocked
+impl DatagramPath {
+    pub fn new(link: EmulatedLink, now: Instant) -> Self {
+        let random = SmallRng::seed_from_u64(link.draw_seed());
+        Self { link, random, arrival_time: now, was_last_lost: false }
+    }
+
+    pub fn is_perfect(&self) -> bool {
+        self.link.is_perfect()
+    }
+
+    /// Returns the arrival time and those of `datagrams` that arrive, or `None` if the link is blocked
     /// or full.
     pub fn draw_passage(
-        &self,
-        link: &EmulatedLink,
-        destination: SocketAddr,
+        &mut self,
         datagrams: &Datagrams,
+        now: Instant,
     ) -> Option<(Instant, Datagrams)> {
+        let Self { link, random, arrival_time, was_last_lost } = self;
         let conditions = link.get_conditions();
-        let (now, path) = (Instant::now(), Path::new(&conditions));
+        let path = Path::new(&conditions);
         if path.is_blocked || conditions.is_udp_blocked {
             return None;
         }
         let departure_time = link.bandwidth.queue_datagrams(now, datagrams.get_wire_bytes())?;
-        let mut destinations = self.0.lock();
-        let create_destination = || PathState {
-            random: SmallRng::seed_from_u64(link.draw_seed()),
-            arrival_time: now,
-            was_last_lost: false,
-        };
-        let PathState { random, arrival_time, was_last_lost } =
-            destinations.entry(destination).or_insert_with(create_destination);
         // The Gilbert model, with `loss_probability` as its stationary probability.
         let loss = path.loss_probability;
         let after_loss = (1.0 - 1.0 / conditions.loss_burst_length.max(1.0)).max(loss);
         let after_arrival = loss * (1.0 - after_loss) / (1.0 - loss);
         let mut remainder = &datagrams.bytes[..];
-        let (mut bytes, mut lengths) = (Vec::with_capacity(remainder.len()), Vec::new());
+        let (mut bytes, mut lengths) = (Vec::with_capacity(remainder.len()), SmallVec::new());
         for &length in &datagrams.lengths {
             *was_last_lost =
                 random.random_bool(if *was_last_lost { after_loss } else { after_arrival });
@@ -90,31 +87,37 @@ impl DatagramPaths {
 
 impl<T> DelayQueue<T> {
     pub fn is_empty(&self) -> bool {
-        self.0.lock().arrivals.is_empty()
+        self.arrivals.is_empty()
     }
 
-    pub fn push_item(&self, arrival_time: Instant, item: T) {
-        let state = &mut *self.0.lock();
-        let key = (arrival_time, state.sent_count);
-        state.sent_count += 1;
-        state.arrivals.insert(key, item);
-        let is_first = state.arrivals.keys().next() == Some(&key);
-        state.waker.take_if(|_| is_first).into_iter().for_each(Waker::wake);
+    /// Call [`DelayQueue::drain_arrivals`] afterwards, which sets the timer.
+    pub fn push_item(&mut self, arrival_time: Instant, item: T) {
+        self.arrivals.insert((arrival_time, self.sent_count), item);
+        self.sent_count += 1;
+        if self.deadline.is_none_or(|deadline| arrival_time < deadline) {
+            (self.deadline, self.is_deadline_new) = (Some(arrival_time), true);
+        }
     }
 
-    /// Waits for the next item that is due. Only one task may call it.
-    pub async fn wait_for_arrival(&self) -> T {
-        poll_fn(|context| {
-            let state = &mut *self.0.lock();
-            let first_entry = state.arrivals.first_entry();
-            let deadline = first_entry.as_ref().map(|entry| entry.key().0);
-            if let Some(entry) = first_entry.filter(|entry| entry.key().0 <= Instant::now()) {
-                return Poll::Ready(entry.remove());
-            }
-            state.waker = Some(context.waker().clone());
-            state.timer.schedule_wake(context, deadline);
-            Poll::Pending
-        })
-        .await
+    /// Passes on the items that are due, with the time. The next one wakes the task of `context`.
+    pub fn drain_arrivals(
+        &mut self,
+        context: &mut Context<'_>,
+        mut handle_item: impl FnMut(T, Instant),
+    ) {
+        // Another wake-up must not deliver an item before its timer, for whose delay `TIMER_LEAD` allows.
+        if self.is_empty()
+            || !(std::mem::take(&mut self.is_deadline_new) || self.timer.is_elapsed())
+        {
+            return;
+        }
+        while let Some(entry) = self.arrivals.first_entry()
+            && let now = Instant::now()
+            && entry.key().0 <= now
+        {
+            handle_item(entry.remove(), now);
+        }
+        self.deadline = self.arrivals.keys().next().map(|&(arrival_time, _)| arrival_time);
+        self.timer.schedule_wake(context, self.deadline);
     }
 }

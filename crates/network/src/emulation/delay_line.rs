@@ -131,6 +131,10 @@ impl DelayLine {
 }
 
 impl Timer {
+    pub(super) fn is_elapsed(&self) -> bool {
+        self.0.as_ref().is_some_and(|sleep| sleep.is_elapsed())
+    }
+
     /// Wakes the task of `context` at `deadline`, or at once if that has passed.
     pub(super) fn schedule_wake(&mut self, context: &mut Context<'_>, deadline: Option<Instant>) {
         let Some(deadline) = deadline else { return };

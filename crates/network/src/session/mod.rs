@@ -156,7 +156,12 @@ impl Session {
     /// stream, and its datagrams to `output`. If it has none, [`Session::poll_record`] will yield it.
     ///
     /// With `is_unordered`, the peer need not hold it back while an earlier chunk is missing.
-    pub fn send_chunk(&mut self, parts: Vec<Bytes>, is_unordered: bool, output: &mut Datagrams) {
+    pub fn send_chunk(
+        &mut self,
+        parts: impl IntoIterator<Item = Bytes>,
+        is_unordered: bool,
+        output: &mut Datagrams,
+    ) {
         self.ticks_since_output = 0;
         let previous_count = output.lengths.len();
         self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback(), output);
@@ -182,7 +187,7 @@ impl Session {
         if self.get_due_padding_bytes() > 0 {
             let sequence = self.sender.get_next_sequence();
             self.sender.warm_up.record_padding(padding.len(), sequence);
-            self.send_chunk(vec![padding], false, &mut Datagrams::default());
+            self.send_chunk([padding], false, &mut Datagrams::default());
         }
     }
 
@@ -265,8 +270,21 @@ impl Session {
 
     /// Returns whether a `poll_` method has a result, or parity is queued.
     pub fn has_output(&self) -> bool {
-        self.receiver.has_output()
-            || self.sender.has_output()
+        self.has_record()
+            || self.has_chunk()
+            || self.has_queued_parity()
+            || self.sender.has_datagrams()
+    }
+
+    /// Returns whether [`Session::poll_chunk`] has work.
+    pub fn has_chunk(&self) -> bool {
+        self.receiver.has_chunk()
+    }
+
+    /// Returns whether [`Session::poll_record`] has a result, or will once the queued parity is applied.
+    pub fn has_record(&self) -> bool {
+        self.receiver.has_record()
+            || self.sender.has_record()
             || self.unsent_standby.is_some()
             || self.ticks_since_output >= KEEPALIVE_TICK_COUNT
     }

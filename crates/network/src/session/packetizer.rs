@@ -1,7 +1,7 @@
 //! Cuts chunks into datagrams, and decides how much parity follows each.
 
-use bytes::Bytes;
-use kiravale_types::encoding::encode;
+use borsh::BorshSerialize;
+use smallvec::{SmallVec, smallvec};
 
 use super::parity::{BLOCK_BYTES, Encoder, ParitySymbol};
 use super::wire::{BASE_SYMBOL_BYTES, MAX_SHARD_COUNT, SHARD_HEADER_BYTES, SYMBOL_OVERHEAD_BYTES};
@@ -30,6 +30,8 @@ const BUSY_CHUNKS_PER_TICK: u32 = 2;
 const MAX_DEFERRED_SHARD_COUNT: usize = 3;
 /// The weight of the last tick in the mean rate of chunks.
 const RATE_SMOOTHING_FACTOR: f64 = 0.5;
+
+type SymbolParts<'a> = SmallVec<[&'a [u8]; 12]>;
 
 pub(super) struct Packetizer {
     /// What each datagram reports to the peer.
@@ -74,14 +76,14 @@ impl Packetizer {
     }
 
     /// Appends the datagrams of the concatenation of `parts` to `output`.
-    pub fn write_chunk(
+    pub fn write_chunk<'a>(
         &mut self,
         sequence: u64,
-        parts: &[Bytes],
+        chunk_bytes: usize,
+        mut parts: impl Iterator<Item = &'a [u8]>,
         is_unordered: bool,
         output: &mut Datagrams,
     ) {
-        let chunk_bytes: usize = parts.iter().map(Bytes::len).sum();
         let open_parity_count = self.peer_loss.choose_parity_count(
             chunk_bytes.div_ceil(self.max_symbol_bytes),
             MAX_FAILURE_PROBABILITY,
@@ -108,18 +110,20 @@ impl Packetizer {
         self.encoder.open_parity_symbols(open_parity_count);
 
         let (chunk_bytes, shard_bytes) = (chunk_bytes as u32, shard_bytes as u16);
-        let mut remainders: Vec<&[u8]> = parts.iter().rev().map(|part| &part[..]).collect();
+        let mut remainder: Option<&[u8]> = None;
         for index in 0..shard_count as u8 {
-            let header =
-                encode(&ShardHeader { sequence, chunk_bytes, shard_bytes, is_unordered, index });
-            let (mut symbol, mut free_bytes) = (vec![&header[..]], usize::from(shard_bytes));
+            let mut header = [0; SHARD_HEADER_BYTES];
+            let fields = ShardHeader { sequence, chunk_bytes, shard_bytes, is_unordered, index };
+            fields.serialize(&mut &mut header[..]).expect("`header` has the encoded length");
+            let mut symbol: SymbolParts = smallvec![&header[..]];
+            let mut free_bytes = usize::from(shard_bytes);
             while free_bytes > 0
-                && let Some(part) = remainders.pop()
+                && let Some(part) = remainder.or_else(|| parts.next())
             {
                 let (head, tail) = part.split_at(part.len().min(free_bytes));
                 symbol.push(head);
                 free_bytes -= head.len();
-                remainders.extend(Some(tail).filter(|tail| !tail.is_empty()));
+                remainder = Some(tail).filter(|tail| !tail.is_empty());
             }
             let number = self.encoder.get_next_number();
             self.encoder.add_source(&symbol);
@@ -154,7 +158,7 @@ impl Packetizer {
         for _ in 0..parity_count {
             let Some(parity) = self.encoder.take_parity(self.max_symbol_bytes) else { return };
             self.counters.add_events(LinkEvent::ParityDatagram, 1);
-            self.write_symbols(parity.window.end, Vec::new(), Some(&parity), output);
+            self.write_symbols(parity.window.end, SmallVec::new(), Some(&parity), output);
         }
     }
 
@@ -162,7 +166,7 @@ impl Packetizer {
     fn write_symbols<'a>(
         &self,
         number: u64,
-        mut body: Vec<&'a [u8]>,
+        mut body: SymbolParts<'a>,
         parity: Option<&'a ParitySymbol>,
         output: &mut Datagrams,
     ) {

@@ -104,13 +104,13 @@ impl Receiver {
         self.is_status_due
     }
 
-    pub fn has_output(&self) -> bool {
-        self.is_status_due
-            || self.blockage_report.is_some()
-            || self.has_queued_parity()
-            || !self.early_sequences.is_empty()
-            || self.is_complete(self.consumed_count)
-            || self.requested_end < self.lost_end
+    pub fn has_record(&self) -> bool {
+        self.is_status_due || self.blockage_report.is_some() || self.requested_end < self.lost_end
+    }
+
+    pub fn has_chunk(&self) -> bool {
+        !self.chunks.is_empty()
+            && (!self.early_sequences.is_empty() || self.is_complete(self.consumed_count))
     }
 
     pub fn take_feedback(&mut self) -> Feedback {

@@ -54,6 +54,9 @@ pub(super) struct Sender {
     /// The unacknowledged chunks, from `first_sequence`.
     chunks: VecDeque<SentChunk>,
     first_sequence: u64,
+    /// Their parts, in one ring so that a chunk needs no allocation.
+    parts: VecDeque<Bytes>,
+    acknowledged_part_count: usize,
     unacknowledged_bytes: usize,
     acknowledgement_delay: Duration,
     /// The chunks that wait for the TCP connection.
@@ -80,7 +83,8 @@ pub(super) struct Sender {
 }
 
 struct SentChunk {
-    parts: Vec<Bytes>,
+    /// Counted from the start of the session.
+    part_numbers: Range<usize>,
     chunk_bytes: usize,
     sent_tick: u64,
     is_in_datagrams: bool,
@@ -101,6 +105,8 @@ impl Sender {
             counters,
             chunks: VecDeque::new(),
             first_sequence: 0,
+            parts: VecDeque::new(),
+            acknowledged_part_count: 0,
             unacknowledged_bytes: 0,
             acknowledgement_delay: Duration::MAX,
             tcp_queue: BTreeSet::new(),
@@ -145,25 +151,34 @@ impl Sender {
         matches!(self.path, Path::Datagrams { .. })
     }
 
-    pub fn has_output(&self) -> bool {
-        !self.pending_datagrams.is_empty() || self.is_announcement_due || !self.tcp_queue.is_empty()
+    pub fn has_record(&self) -> bool {
+        self.is_announcement_due || !self.tcp_queue.is_empty()
+    }
+
+    pub fn has_datagrams(&self) -> bool {
+        !self.pending_datagrams.is_empty()
     }
 
     pub fn send_chunk(
         &mut self,
-        parts: Vec<Bytes>,
+        parts: impl IntoIterator<Item = Bytes>,
         is_unordered: bool,
         take_feedback: impl FnOnce() -> Feedback,
         output: &mut Datagrams,
     ) {
+        let first_index = self.parts.len();
+        self.parts.extend(parts);
+        let parts = self.parts.range(first_index..).map(|part| &part[..]);
+        let first_number = self.acknowledged_part_count + first_index;
+        let part_numbers = first_number..first_number + parts.len();
         let (sequence, chunk_bytes) =
-            (self.get_next_sequence(), parts.iter().map(Bytes::len).sum());
+            (self.get_next_sequence(), parts.clone().map(<[u8]>::len).sum());
         // The path may have changed since the caller cut the chunk.
         let is_in_datagrams =
             self.is_using_datagrams() && chunk_bytes <= self.get_max_chunk_bytes();
         if is_in_datagrams {
             (self.datagram_end, self.packetizer.feedback) = (sequence + 1, take_feedback());
-            self.packetizer.write_chunk(sequence, &parts, is_unordered, output);
+            self.packetizer.write_chunk(sequence, chunk_bytes, parts, is_unordered, output);
         } else {
             self.tcp_queue.insert(sequence);
         }
@@ -172,7 +187,7 @@ impl Sender {
         self.unacknowledged_bytes += chunk_bytes + CHUNK_OVERHEAD_BYTES;
         let (sent_tick, is_on_tcp) = (self.tick, !is_in_datagrams);
         self.chunks.push_back(SentChunk {
-            parts,
+            part_numbers,
             chunk_bytes,
             sent_tick,
             is_in_datagrams,
@@ -190,7 +205,11 @@ impl Sender {
             self.resent_bytes += chunk.chunk_bytes;
             self.counters.add_events(LinkEvent::ResentChunk, 1);
         }
-        Some(Record::Chunk { sequence, bytes: chunk.parts.concat().into() })
+        let mut bytes = Vec::with_capacity(chunk.chunk_bytes);
+        for number in chunk.part_numbers.clone() {
+            bytes.extend_from_slice(&self.parts[number - self.acknowledged_part_count]);
+        }
+        Some(Record::Chunk { sequence, bytes: bytes.into() })
     }
 
     pub fn take_resent_bytes(&mut self) -> usize {
@@ -261,7 +280,11 @@ impl Sender {
         {
             self.unacknowledged_bytes -= chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
             self.acknowledgement_delay = (self.tick + 1 - chunk.sent_tick) as u32 * TICK_INTERVAL;
-            self.tcp_queue.remove(&self.first_sequence);
+            if chunk.is_on_tcp {
+                self.tcp_queue.remove(&self.first_sequence);
+            }
+            self.parts.drain(..chunk.part_numbers.len());
+            self.acknowledged_part_count = chunk.part_numbers.end;
             self.first_sequence += 1;
         }
         self.packetizer.peer_loss = feedback.loss;

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
+use smallvec::SmallVec;
 
 use super::{LossReport, PathReport};
 
@@ -112,7 +113,7 @@ pub struct Datagrams {
     /// Their concatenation.
     pub bytes: Vec<u8>,
     /// The length of each.
-    pub lengths: Vec<usize>,
+    pub lengths: SmallVec<[usize; 3]>,
 }
 
 impl Datagrams {

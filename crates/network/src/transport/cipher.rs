@@ -127,7 +127,7 @@ mod tests {
 
     fn seal_datagram(sealer: &mut Sealer) -> Vec<u8> {
         let mut datagrams =
-            Datagrams { bytes: vec![7; DATAGRAM_BYTES], lengths: vec![DATAGRAM_BYTES] };
+            Datagrams { bytes: vec![7; DATAGRAM_BYTES], lengths: vec![DATAGRAM_BYTES].into() };
         sealer.seal_datagrams(&mut datagrams);
         datagrams.bytes
     }

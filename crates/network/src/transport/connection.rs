@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::Either;
 use futures::stream::FuturesUnordered;
@@ -19,6 +18,7 @@ use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::directory::{LinkRole, PeerLink};
+use super::endpoint::{Endpoint, SessionHandle};
 use super::framing::{
     FrameReader, KEEPALIVE_LENGTH, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, create_writer,
 };
@@ -48,7 +48,7 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The silence after which a bulk connection measures a long round trip again.
 const MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
 /// The silence of a session, which is two of its keepalives, after which another connection is dialed.
-const REPLACEMENT_DELAY: Duration = Duration::from_secs(2);
+pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_secs(2);
 /// A shorter read of a bulk connection is taken for keepalives or requests.
 const MIN_DOWNLOAD_READ_BYTES: usize = 1 << 10;
 /// How long a closed link keeps its connection: two intercontinental round trips.
@@ -57,6 +57,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_millis(700);
 /// One channel of one link.
 pub(super) struct Link<H> {
     pub(super) transport: Transport,
+    pub(super) endpoint: Endpoint,
     pub(super) handler: Arc<H>,
     pub(super) peer: Arc<PeerLink>,
     pub(super) channel: Channel,
@@ -76,7 +77,7 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
     }
 }
 
-/// Polls `future` only after its own waker has fired. A link's task wakes for every chunk, and would
+/// Polls `future` only after its own waker has fired. A link's task wakes for every record, and would
 /// otherwise take cache misses in the state of each idle branch.
 pub(super) async fn isolate_wakeups<F: Future>(future: F) -> F::Output {
     FuturesUnordered::from_iter([future]).next().await.expect("the set holds one future")
@@ -120,18 +121,6 @@ impl<H: FrameHandler> Link<H> {
         let deadline = Instant::now() + LINGER_TIMEOUT;
         while self.peer.get_queue(self.channel).is_connected() && Instant::now() < deadline {
             sleep(TICK_INTERVAL).await;
-        }
-    }
-
-    /// Passes `frames` to the handler, or discards them in standby.
-    pub(super) async fn handle_frames(&self, frames: Vec<Bytes>) {
-        if !frames.is_empty()
-            && let Some(peer) = self.peer.find_sender(self.channel)
-        {
-            if self.channel == Channel::Control {
-                self.peer.control_idle_count.store(0, Ordering::Relaxed);
-            }
-            self.handler.handle_frames(peer, self.channel, frames).await;
         }
     }
 
@@ -268,16 +257,13 @@ impl<H: FrameHandler> Link<H> {
 
     /// Fails once a new handshake shows that the path works while the session stays silent. After a
     /// loss, TCP would wait for a multiple of its past round trip.
-    pub(super) async fn detect_stall(
-        &self,
-        get_silence: impl Fn() -> Duration,
-    ) -> io::Result<Infallible> {
+    pub(super) async fn detect_stall(&self, handle: &SessionHandle<'_>) -> io::Result<Infallible> {
+        let get_silence = || handle.update_driver(|driver| driver.session.get_silence());
         loop {
-            sleep(REPLACEMENT_DELAY.saturating_sub(get_silence()).max(TICK_INTERVAL)).await;
-            if get_silence() < REPLACEMENT_DELAY {
-                continue;
-            }
-            if let Ok((round_trip, replacement)) = self.probe_path().await {
+            handle
+                .wait_for(|it| (it.session.get_silence() >= REPLACEMENT_DELAY).then_some(()))
+                .await?;
+            if let Ok((round_trip, replacement)) = Box::pin(self.probe_path()).await {
                 sleep(scale_timeout(Duration::ZERO, round_trip).saturating_sub(get_silence()))
                     .await;
                 if get_silence() >= scale_timeout(REPLACEMENT_DELAY, round_trip) {
@@ -366,42 +352,42 @@ impl<H: FrameHandler> Link<H> {
         loop {
             let mut frames = Vec::new();
             tokio::select! {
-                biased;
-                result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
-                    *silence.lock() = Duration::ZERO;
-                    if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
-                        idle_count.store(0, Ordering::Relaxed);
-                    }
-                    if std::mem::take(&mut has_user_timeout) {
-                        set_user_timeout(socket, None)?;
-                    }
-                    self.handle_frames(frames).await;
-                    if result? >= READ_BUDGET_BYTES {
-                        tokio::task::yield_now().await;
-                    }
-                }
-                result = &mut measurements => return result,
-                () = &mut timer => {
-                    *silence.lock() += KEEPALIVE_INTERVAL;
-                    let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
-                    let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
-                    // Loss can stall TCP for seconds, and a failure discards the responses in flight.
-                    // That is worth the wait only while other connections keep the download going.
-                    let control = self.peer.get_queue(Channel::Control);
-                    let has_path_worked = control.get_connection_age() >= Some(silence);
-                    let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
-                    let may_wait = has_path_worked && idle_time < silence_timeout;
-                    if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {
-                        return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
-                    }
-                    // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.
-                    if !has_user_timeout && silence + KEEPALIVE_INTERVAL >= silence_timeout {
-                        set_user_timeout(socket, Some(silence_timeout))?;
-                        has_user_timeout = true;
-                    }
-                    timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
-                }
-            }
+                            biased;
+                            result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
+                                *silence.lock() = Duration::ZERO;
+                                if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
+                                    idle_count.store(0, Ordering::Relaxed);
+                                }
+                                if std::mem::take(&mut has_user_timeout) {
+                                    set_user_timeout(socket, None)?;
+                                }
+            if !frames.is_empty() && let Some(peer) = self.peer.find_sender(self.channel) { self.handler.handle_frames(peer, self.channel, frames).await; }
+                                if result? >= READ_BUDGET_BYTES {
+                                    tokio::task::yield_now().await;
+                                }
+                            }
+                            result = &mut measurements => return result,
+                            () = &mut timer => {
+                                *silence.lock() += KEEPALIVE_INTERVAL;
+                                let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
+                                let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
+                                // Loss can stall TCP for seconds, and a failure discards the responses in flight.
+                                // That is worth the wait only while other connections keep the download going.
+                                let control = self.peer.get_queue(Channel::Control);
+                                let has_path_worked = control.get_connection_age() >= Some(silence);
+                                let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
+                                let may_wait = has_path_worked && idle_time < silence_timeout;
+                                if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {
+                                    return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
+                                }
+                                // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.
+                                if !has_user_timeout && silence + KEEPALIVE_INTERVAL >= silence_timeout {
+                                    set_user_timeout(socket, Some(silence_timeout))?;
+                                    has_user_timeout = true;
+                                }
+                                timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
+                            }
+                        }
         }
     }
 }

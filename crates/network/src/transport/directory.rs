@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use kiravale_types::{Committee, MemberId, PublicKey, SecretKey, ValidatorIndex};
 use rustls::ServerConfig;
@@ -72,6 +72,8 @@ pub(super) struct PeerLink {
     pub accepted_connections: [Mailbox<OpenChannel>; Channel::ALL.len()],
     /// The keepalive intervals that have ended since the last control frame.
     pub control_idle_count: AtomicU32,
+    /// By channel, whether new chunks travel as datagrams.
+    pub uses_datagrams: [AtomicBool; Channel::ALL.len()],
 }
 
 /// What the [`Directory`] currently says about a link.
@@ -213,6 +215,7 @@ impl PeerLink {
             queues: Channel::ALL.map(SendQueue::new),
             accepted_connections: Default::default(),
             control_idle_count: AtomicU32::new(u32::MAX / 2),
+            uses_datagrams: Default::default(),
         }
     }
 

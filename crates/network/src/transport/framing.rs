@@ -2,6 +2,7 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -32,7 +33,7 @@ pub(super) struct FrameDecoder {
 
 impl FrameDecoder {
     pub(super) fn new(max_frame_bytes: usize) -> Self {
-        Self { max_frame_bytes, header: Vec::with_capacity(HEADER_BYTES), body: None }
+        Self { max_frame_bytes, header: Vec::new(), body: None }
     }
 
     /// Like [`FrameDecoder::decode_frames`], with no copy if `chunk` is exactly one frame.
@@ -117,6 +118,16 @@ impl<'a> FrameReader<'a> {
             self.decoder.decode_frames(buffer.filled(), frames)?;
         }
         if read_bytes == 0 { Poll::Pending } else { Poll::Ready(Ok(read_bytes)) }
+    }
+}
+
+/// Returns the prefix of a frame of `frame_bytes`. That of a short frame needs no allocation.
+pub(super) fn encode_length(frame_bytes: usize) -> Bytes {
+    static PREFIXES: LazyLock<[[u8; HEADER_BYTES]; 4096]> =
+        LazyLock::new(|| std::array::from_fn(|length| (length as u32).to_le_bytes()));
+    match PREFIXES.get(frame_bytes) {
+        Some(prefix) => Bytes::from_static(prefix),
+        None => Bytes::copy_from_slice(&(frame_bytes as u32).to_le_bytes()),
     }
 }
 

@@ -52,7 +52,7 @@ use tokio::sync::watch;
 #[cfg(feature = "fault-injection")]
 use crate::emulation::NetworkEmulator;
 use crate::session::LinkCounters;
-use crate::uplink::Uplink;
+use crate::uplink::{TrafficClass, Uplink};
 use directory::{Directory, LinkTable, PeerLink};
 pub use directory::{Membership, PendingValidator};
 pub use handshake::{PROTOCOL_VERSION, SYNC_PROTOCOL_VERSION};
@@ -81,8 +81,8 @@ pub struct Peer {
     pub member: Option<MemberId>,
 }
 
-/// The receiver of a transport's frames. Its methods run on the task of the connection. All
-/// control and lane connections share one thread, so long computations belong elsewhere.
+/// The receiver of a transport's frames. All control and lane connections call it on one
+/// thread, so long computations belong elsewhere.
 pub trait FrameHandler: Send + Sync + 'static {
     /// Handles the frames of one read, in order. Each frame owns an allocation of about its size.
     ///
@@ -128,7 +128,8 @@ struct Shared {
     /// It is replaced only under the lock of `directory`.
     table: watch::Sender<Arc<LinkTable>>,
     listeners: Mailbox<Option<TcpListener>>,
-    endpoint: endpoint::Endpoint,
+    /// See [`Transport::get_thread_backlog`].
+    tick_lateness: Mutex<Duration>,
     counters: [LinkCounters; Channel::ALL.len()],
     uplink: Uplink,
     set_exchange: SetExchange,
@@ -155,6 +156,15 @@ impl Channel {
         match self {
             Self::Control | Self::Bulk => 4 << 20,
             Self::Lane => 32 << 20,
+        }
+    }
+
+    /// Returns the class of a control or lane chunk.
+    const fn get_traffic_class(self, is_urgent: bool) -> TrafficClass {
+        match self {
+            Self::Control => TrafficClass::Control,
+            _ if is_urgent => TrafficClass::UrgentBatch,
+            _ => TrafficClass::Batch,
         }
     }
 
@@ -186,7 +196,7 @@ impl Transport {
             directory: Mutex::new(directory),
             listeners: Mailbox::default(),
             download_idle_count: AtomicU32::new(0),
-            endpoint: endpoint::Endpoint::default(),
+            tick_lateness: Mutex::default(),
             counters: Default::default(),
             uplink: Uplink::new(uplink_mbit_s),
             #[cfg(feature = "fault-injection")]
@@ -280,7 +290,9 @@ impl Transport {
     /// Returns the indexes in `committee` of the members to which `channel` sends datagrams. The
     /// other connected ones get TCP, and so a round trip of delay for each lost packet.
     pub fn get_datagram_peers(&self, channel: Channel, committee: &Committee) -> ValidatorSet {
-        self.select_peers(committee, |link| self.0.endpoint.is_using_datagrams(link, channel))
+        self.select_peers(committee, |link| {
+            link.uses_datagrams[channel as usize].load(Ordering::Relaxed)
+        })
     }
 
     /// Returns the totals of the sessions of `channel`.
@@ -305,7 +317,7 @@ impl Transport {
     /// Returns how late the transport thread ran its last timer, which is about as long as a
     /// received datagram waits for it.
     pub fn get_thread_backlog(&self) -> Duration {
-        self.0.endpoint.get_tick_lateness()
+        *self.0.tick_lateness.lock()
     }
 
     /// Returns the emulator of this validator's network.

@@ -1,8 +1,10 @@
 //! The byte-bounded queue between senders and one connection's writer.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Channel;
-use super::framing::HEADER_BYTES;
+use super::framing::{HEADER_BYTES, encode_length};
 
 /// Counted for each frame in addition to its length, which bounds a queue of empty frames.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -34,7 +36,6 @@ pub(super) struct SendQueue {
     limit_bytes: usize,
     tracks_sent_frames: bool,
     state: Mutex<State>,
-    writer_notify: Notify,
     capacity_notify: Notify,
 }
 
@@ -47,11 +48,36 @@ pub(super) enum WriterStep {
     ReportRecovery,
 }
 
+/// What a session does next.
+pub(super) enum ChunkStep {
+    Send(ChunkInfo),
+    WindowFull,
+    /// See [`WriterStep::ReportRecovery`].
+    ReportRecovery,
+    Empty,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ChunkInfo {
+    pub chunk_bytes: usize,
+    /// When its last frame was queued, plus that frame's slack.
+    pub queued_at: Instant,
+    pub is_urgent: bool,
+    pub has_whole_frames: bool,
+    /// Whether the queue has not been empty since the peer's window was full.
+    pub has_window_backlog: bool,
+    /// Whether the next step would be [`ChunkStep::Empty`].
+    pub is_last: bool,
+}
+
 /// Keeps a queue open. Dropping it discards the queued frames and refuses new ones.
 pub(super) struct OpenQueue<'a>(&'a SendQueue);
 
 #[derive(Default)]
 struct State {
+    writer: Option<Waker>,
+    /// Set from a wake-up of the writer until the queue is empty, so that an outbox is not split.
+    is_flush_requested: bool,
     /// What the writer has not taken of the frame that it has started.
     remainder: Bytes,
     is_remainder_urgent: bool,
@@ -100,7 +126,6 @@ impl SendQueue {
             limit_bytes: channel.get_queue_limit_bytes(),
             tracks_sent_frames: channel == Channel::Lane,
             state: Mutex::default(),
-            writer_notify: Notify::new(),
             capacity_notify: Notify::new(),
         }
     }
@@ -193,7 +218,50 @@ impl SendQueue {
     }
 
     pub(super) fn wake_writer(&self) {
-        self.writer_notify.notify_one();
+        let mut state = self.state.lock();
+        state.is_flush_requested = true;
+        state.writer.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Sets what [`SendQueue::wake_writer`] wakes, until the queue closes.
+    pub(super) fn set_writer(&self, writer: Waker) {
+        self.state.lock().writer = Some(writer);
+    }
+
+    /// Returns whether an urgent frame, or a part of one, is queued.
+    pub(super) fn is_urgent(&self) -> bool {
+        self.state.lock().is_urgent()
+    }
+
+    /// Moves a chunk of up to `capacity` bytes to the empty `parts`, like [`OpenQueue::take_chunk`].
+    /// `capacity` is `None` while the peer's window is full.
+    pub(super) fn take_next_chunk(
+        &self,
+        capacity: Option<usize>,
+        parts: &mut Vec<Bytes>,
+    ) -> ChunkStep {
+        let state = &mut *self.state.lock();
+        match state.take_step() {
+            Some(WriterStep::WriteFrames) if state.is_flush_requested => {}
+            Some(WriterStep::ReportRecovery) => return ChunkStep::ReportRecovery,
+            _ => return ChunkStep::Empty,
+        }
+        let Some(max_bytes) = capacity else {
+            state.window_blocked_bytes = usize::MAX;
+            return ChunkStep::WindowFull;
+        };
+        let (is_urgent, is_frame_start) = (state.is_urgent(), state.remainder.is_empty());
+        let has_window_backlog = state.window_blocked_bytes > 0;
+        state.take_chunk(max_bytes, self.tracks_sent_frames, parts);
+        state.is_flush_requested = state.get_queued_bytes() > 0;
+        ChunkStep::Send(ChunkInfo {
+            chunk_bytes: parts.iter().map(Bytes::len).sum(),
+            queued_at: state.last_queue_time.expect("a frame has started"),
+            is_urgent,
+            has_whole_frames: is_frame_start && state.remainder.is_empty(),
+            has_window_backlog,
+            is_last: !state.is_flush_requested && !state.is_overflowed,
+        })
     }
 
     /// Requests a keepalive if the writer took no frame since the previous call.
@@ -209,47 +277,16 @@ impl SendQueue {
 
 impl OpenQueue<'_> {
     pub(super) async fn wait_for_step(&self) -> WriterStep {
-        loop {
-            if let Some(step) = self.0.state.lock().take_step() {
-                return step;
-            }
-            self.0.writer_notify.notified().await;
-        }
-    }
-
-    /// Returns whether an urgent frame, or a part of one, is queued.
-    pub(super) fn is_urgent(&self) -> bool {
-        let state = self.0.state.lock();
-        !state.urgent.frames.is_empty() || state.is_remainder_urgent && !state.remainder.is_empty()
-    }
-
-    pub(super) fn is_between_frames(&self) -> bool {
-        self.0.state.lock().remainder.is_empty()
-    }
-
-    /// Returns when the last frame that the writer has started was queued, plus its slack.
-    pub(super) fn get_last_queue_time(&self) -> Instant {
-        self.0.state.lock().last_queue_time.unwrap_or_else(Instant::now)
-    }
-
-    /// Returns whether the queue has not been empty since the peer's window was full.
-    pub(super) fn has_window_backlog(&self) -> bool {
-        self.0.state.lock().window_blocked_bytes > 0
-    }
-
-    pub(super) async fn wait_until_urgent(&self) {
-        while !self.is_urgent() {
-            self.0.writer_notify.notified().await;
-        }
+        poll_fn(|context| {
+            let mut state = self.0.state.lock();
+            state.writer = Some(context.waker().clone());
+            state.take_step().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
     }
 
     pub(super) fn set_standby(&self, is_standby: bool) {
         self.0.state.lock().is_standby = is_standby;
-    }
-
-    pub(super) fn set_window_full(&self, is_full: bool) {
-        let mut state = self.0.state.lock();
-        state.window_blocked_bytes = if is_full { usize::MAX } else { state.get_queued_bytes() };
     }
 
     /// Removes up to `max_bytes` of the stream of frames and their length prefixes.
@@ -257,7 +294,8 @@ impl OpenQueue<'_> {
     /// A frame is split only if it exceeds `max_bytes` by itself. So the peers of a broadcast mostly
     /// get the same chunks, which share their parity.
     pub(super) fn take_chunk(&self, max_bytes: usize) -> Vec<Bytes> {
-        let parts = self.0.state.lock().take_chunk(max_bytes, self.0.tracks_sent_frames);
+        let mut parts = Vec::new();
+        self.0.state.lock().take_chunk(max_bytes, self.0.tracks_sent_frames, &mut parts);
         self.0.capacity_notify.notify_waiters();
         parts
     }
@@ -280,6 +318,10 @@ impl State {
         self.remainder.len() + self.urgent.wire_bytes + self.ordinary.wire_bytes
     }
 
+    fn is_urgent(&self) -> bool {
+        !self.urgent.frames.is_empty() || self.is_remainder_urgent && !self.remainder.is_empty()
+    }
+
     fn take_step(&mut self) -> Option<WriterStep> {
         let is_keepalive_due = std::mem::take(&mut self.is_keepalive_due);
         if self.get_queued_bytes() > 0 {
@@ -292,8 +334,8 @@ impl State {
         }
     }
 
-    fn take_chunk(&mut self, max_bytes: usize, tracks_sent_frames: bool) -> Vec<Bytes> {
-        let (mut parts, mut free_bytes) = (Vec::new(), max_bytes);
+    fn take_chunk(&mut self, max_bytes: usize, tracks_sent_frames: bool, parts: &mut Vec<Bytes>) {
+        let mut free_bytes = max_bytes;
         while free_bytes > 0 {
             if self.remainder.is_empty() {
                 let is_urgent = !self.urgent.frames.is_empty();
@@ -309,7 +351,7 @@ impl State {
                     frame = Bytes::from_owner(FrameOwner(owner));
                 }
                 self.last_queue_time = Some(queued_at);
-                parts.push(Bytes::copy_from_slice(&(frame.len() as u32).to_le_bytes()));
+                parts.push(encode_length(frame.len()));
                 free_bytes -= HEADER_BYTES;
                 (self.remainder, self.is_remainder_urgent) = (frame, is_urgent);
             }
@@ -318,7 +360,6 @@ impl State {
             parts.push(part);
         }
         self.window_blocked_bytes = self.window_blocked_bytes.min(self.get_queued_bytes());
-        parts
     }
 }
 
@@ -371,11 +412,11 @@ mod tests {
         queue.push("started".into(), Priority::NORMAL);
         queue.push("ordinary".into(), Priority::NORMAL);
         assert_eq!(open_queue.take_chunk(9).concat(), b"\x07\0\0\0start");
-        assert!(!open_queue.is_urgent());
+        assert!(!queue.is_urgent());
         queue.push("urgent".into(), Priority::Urgent);
-        assert!(open_queue.is_urgent());
+        assert!(queue.is_urgent());
         assert_eq!(open_queue.take_chunk(20).concat(), b"ed\x06\0\0\0urgent");
-        assert!(!open_queue.is_urgent());
+        assert!(!queue.is_urgent());
         assert_eq!(open_queue.take_chunk(20).concat(), b"\x08\0\0\0ordinary");
     }
 
@@ -406,10 +447,11 @@ mod tests {
         let push_frame = || queue.push(vec![0; 1000 - HEADER_BYTES].into(), Priority::NORMAL);
         push_frame();
         assert_eq!(queue.get_backlog_bytes(), 1000);
-        open_queue.set_window_full(true);
+        queue.wake_writer();
+        assert!(matches!(queue.take_next_chunk(None, &mut Vec::new()), ChunkStep::WindowFull));
         push_frame();
         assert_eq!(queue.get_backlog_bytes(), 0);
-        open_queue.set_window_full(false);
+        queue.take_next_chunk(Some(100), &mut Vec::new());
         push_frame();
         assert_eq!(queue.get_backlog_bytes(), 1000);
         open_queue.take_chunk(3000);

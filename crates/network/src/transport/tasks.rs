@@ -8,6 +8,7 @@ use tokio::task::{JoinError, JoinSet};
 
 use super::connection::{Link, run_keepalive_timer};
 use super::directory::LinkTable;
+use super::endpoint::Endpoint;
 use super::io_thread::IoThread;
 use super::listener::accept_peers;
 use super::{Channel, FrameHandler, Transport};
@@ -29,11 +30,7 @@ impl Transport {
         let (io_runtime, handler) = (io_thread.get_handle(), Arc::new(handler));
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_keepalive_timer(self.clone()), io_runtime);
-        tasks.spawn_on(self.clone().run_session_timer(), io_runtime);
         tasks.spawn_on(self.0.uplink.clone().run_scheduler(), io_runtime);
-        // With a budget, due datagrams would queue behind the links, and TCP would overtake them.
-        #[cfg(feature = "fault-injection")]
-        tasks.spawn_on(tokio::task::unconstrained(self.clone().run_delay_queues()), io_runtime);
         let mut next_listener = None;
         loop {
             let listener = next_listener.take();
@@ -60,9 +57,9 @@ impl Transport {
         io_runtime: &Handle,
     ) {
         let (mut tasks, caller_runtime) = (JoinSet::new(), &Handle::current());
-        if let Ok(address) = listener.local_addr() {
-            tasks.spawn_on(self.clone().run_endpoint(address), io_runtime);
-        }
+        let (endpoint, address) = (Endpoint::new(self), listener.local_addr().ok());
+        let event_loop = endpoint.clone().run_event_loop(self.clone(), handler.clone(), address);
+        tasks.spawn_on(event_loop, io_runtime);
         let mut acceptor = std::pin::pin!(accept_peers(self.clone(), listener, io_runtime));
         let (mut tables, mut previous) = (self.0.table.subscribe(), None::<Arc<LinkTable>>);
         loop {
@@ -76,8 +73,9 @@ impl Transport {
                     let runtime =
                         if channel == Channel::Bulk { caller_runtime } else { io_runtime };
                     let (transport, handler, peer) = (self.clone(), handler.clone(), peer.clone());
+                    let (endpoint, replacement) = (endpoint.clone(), None.into());
                     tasks.spawn_on(
-                        Link { transport, handler, peer, channel, replacement: None.into() }.run(),
+                        Link { transport, endpoint, handler, peer, channel, replacement }.run(),
                         runtime,
                     );
                 }

@@ -1,240 +1,224 @@
-//! The UDP socket that all sessions share. It has the address of the TCP listener.
+//! The event loop of all sessions.
+//!
+//! One task receives, delivers and sends for every control and lane link, under one lock. A packet
+//! thus touches only its session's state, and wakes no other task (`journal/event-loop.md`). The task
+//! of a link serves only its TCP connection, through a [`SessionHandle`].
 
+mod datagram_io;
 #[cfg(feature = "fault-injection")]
 mod emulated;
+mod ready_queue;
+mod session_driver;
+mod udp_socket;
 
-use std::collections::HashMap;
-use std::io::{self, IoSliceMut};
+use std::future::poll_fn;
+use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use ahash::AHashMap;
 use parking_lot::Mutex;
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use tokio::io::Interest;
-use tokio::net::UdpSocket;
-use tokio::time::{Instant, sleep, sleep_until};
+use slab::Slab;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use super::cipher::SessionId;
-use super::directory::PeerLink;
-use super::session_link::SharedSession;
-use super::{Channel, Transport};
-use crate::session::{Datagrams, TICK_INTERVAL};
-use crate::socket::UDP_BUFFER_BYTES;
-use crate::uplink::PathSample;
+use super::directory::{LinkTable, PeerLink};
+use super::session_link::SessionSetup;
+use super::{Channel, FrameHandler, Transport};
+use crate::session::{Session, TICK_INTERVAL};
+use datagram_io::DatagramIo;
+use ready_queue::{ReadyQueue, WakeQueue};
+pub(super) use session_driver::SessionDriver;
+use session_driver::{Buffers, Round};
 
-/// The kernel refuses a longer write, also one that it would cut into datagrams.
-const MAX_WRITE_BYTES: usize = 65_507;
-/// The most that the kernel merges into one read.
-const READ_BUFFER_BYTES: usize = 64 << 10;
-const READ_BUFFER_COUNT: usize = 16;
-/// About what the kernel counts against the socket's buffer for each read, besides its bytes.
-const READ_OVERHEAD_BYTES: usize = 512;
-/// Used if `net.core.rmem_max` allows it. It holds 200 MB/s for about 150 ms.
-const MAX_RECEIVE_BUFFER_BYTES: usize = 4 * UDP_BUFFER_BYTES;
-const BIND_WARNING_FAILURE_COUNT: u64 = 5;
-
-/// Routes datagrams and ticks to the open sessions.
-#[derive(Default)]
+/// The sessions of one listener. Clones share them.
+#[derive(Clone)]
 pub(super) struct Endpoint {
-    /// The task that receives from it owns it.
-    socket: Mutex<Weak<(UdpSocket, UdpSocketState)>>,
-    sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
-    /// The buffer of the last transmission, for the next.
-    send_buffer: Mutex<Datagrams>,
-    tick_lateness: Mutex<Duration>,
-    clock_origin: OnceLock<Instant>,
-    #[cfg(feature = "fault-injection")]
-    delay_queues: emulated::DelayQueues,
+    sessions: Arc<Mutex<Sessions>>,
+    wake_queue: Arc<WakeQueue>,
 }
 
 /// Dropping it removes the session from its endpoint.
-pub(super) struct Registration<'a>(&'a Endpoint, SessionId);
+pub(super) struct SessionHandle<'a> {
+    endpoint: &'a Endpoint,
+    index: usize,
+    id: SessionId,
+}
+
+struct Sessions {
+    drivers: Slab<SessionDriver>,
+    indexes: AHashMap<SessionId, usize>,
+    ready: ReadyQueue,
+    tables: watch::Receiver<Arc<LinkTable>>,
+}
 
 impl Endpoint {
-    pub fn register_session(&self, id: SessionId, session: Arc<SharedSession>) -> Registration<'_> {
-        self.sessions.lock().insert(id, session);
-        Registration(self, id)
+    pub fn new(transport: &Transport) -> Self {
+        let (drivers, indexes, ready) = Default::default();
+        let sessions = Sessions { drivers, indexes, ready, tables: transport.0.table.subscribe() };
+        Self { sessions: Arc::new(Mutex::new(sessions)), wake_queue: Arc::default() }
     }
 
-    pub fn is_using_datagrams(&self, peer: &Arc<PeerLink>, channel: Channel) -> bool {
-        let sessions = self.sessions.lock();
-        let mut matching = sessions.values().filter(|it| Arc::ptr_eq(&it.peer, peer));
-        matching.any(|session| session.channel == channel && session.is_using_datagrams())
-    }
-
-    pub fn get_tick_lateness(&self) -> Duration {
-        *self.tick_lateness.lock()
-    }
-
-    pub fn read_clock(&self) -> Duration {
-        self.clock_origin.get_or_init(Instant::now).elapsed()
-    }
-
-    fn tick_sessions(&self) -> Vec<PathSample> {
-        let (now, mut samples) = (self.read_clock(), Vec::new());
-        let sessions = self.sessions.lock();
-        // The sessions of a peer share their path, and the control session notices a blockage first.
-        let blocked_sessions = sessions.values().filter(|session| session.take_blockage());
-        let blocked_peers: Vec<_> = blocked_sessions.map(|session| &session.peer).collect();
-        for session in sessions.values() {
-            if blocked_peers.iter().any(|peer| Arc::ptr_eq(peer, &session.peer)) {
-                session.handle_blockage();
-            }
-            session.handle_tick(now, &mut samples);
-        }
-        samples
-    }
-
-    /// Returns an empty buffer that is probably in the processor's cache.
-    pub fn take_send_buffer(&self) -> Datagrams {
-        std::mem::take(&mut self.send_buffer.lock())
-    }
-
-    pub fn return_send_buffer(&self, mut buffer: Datagrams) {
-        buffer.bytes.clear();
-        buffer.lengths.clear();
-        *self.send_buffer.lock() = buffer;
-    }
-
-    /// Sends `datagrams`, and waits while the socket's buffer is full. A failure counts as loss.
-    async fn transmit_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) {
-        let bound_socket = self.socket.lock().upgrade();
-        let Some((socket, state)) = bound_socket.as_deref() else { return };
-        let (mut lengths, mut bytes) = (&datagrams.lengths[..], &datagrams.bytes[..]);
-        while let Some(&segment_bytes) = lengths.first() {
-            // The datagrams of one write have one length, except for a shorter last one.
-            let equal_count = lengths.iter().take_while(|&&it| it == segment_bytes).count();
-            let has_shorter = lengths.get(equal_count).is_some_and(|&it| it < segment_bytes);
-            let max_count = state.max_gso_segments().min(MAX_WRITE_BYTES / segment_bytes);
-            let count = (equal_count + usize::from(has_shorter)).min(max_count);
-            let (contents, remainder) = bytes.split_at(lengths[..count].iter().sum());
-            (lengths, bytes) = (&lengths[count..], remainder);
-            let segment_size = (count > 1).then_some(segment_bytes);
-            let transmit =
-                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            let send = || state.try_send(socket.into(), &transmit);
-            if let Err(error) = socket.async_io(Interest::WRITABLE, send).await {
-                tracing::trace!(%destination, %error, "cannot send datagrams");
-            }
-        }
-    }
-
-    fn route_datagrams(&self, source: SocketAddr, bytes: &mut [u8], datagram_bytes: usize) {
-        let (sessions, now) = (self.sessions.lock(), self.read_clock());
-        for datagram in bytes.chunks_mut(datagram_bytes.max(1)) {
-            if let Some(session) = datagram.first_chunk().and_then(|id| sessions.get(id)) {
-                session.handle_datagram(source, datagram, now);
-            }
-        }
-    }
-}
-
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        self.0.sessions.lock().remove(&self.1);
-    }
-}
-
-impl Transport {
-    /// Sends the encrypted `datagrams` to `peer`.
-    pub(super) async fn send_datagrams(
+    /// Starts to serve `session`, and makes it the writer of the link's open send queue.
+    pub fn register_session(
         &self,
-        #[cfg_attr(not(feature = "fault-injection"), expect(unused_variables))] peer: &PeerLink,
-        destination: SocketAddr,
-        datagrams: &Datagrams,
+        session: Session,
+        setup: SessionSetup,
+        peer: Arc<PeerLink>,
+        channel: Channel,
+    ) -> SessionHandle<'_> {
+        let (sessions, id) = (&mut *self.sessions.lock(), setup.opener.get_id());
+        let index = sessions.drivers.vacant_key();
+        let waker = self.wake_queue.create_waker(index);
+        peer.get_queue(channel).set_writer(waker.clone());
+        sessions.drivers.insert(SessionDriver::new(session, setup, peer, channel, waker));
+        sessions.indexes.insert(id, index);
+        self.wake_queue.wake_session(index);
+        SessionHandle { endpoint: self, index, id }
+    }
+
+    /// Binds `address` for UDP, and serves the sessions. Until the bind succeeds, they use TCP.
+    pub async fn run_event_loop<H: FrameHandler>(
+        self,
+        transport: Transport,
+        handler: Arc<H>,
+        address: Option<SocketAddr>,
     ) {
-        #[cfg(feature = "fault-injection")]
-        if let link = self.get_emulator().get_peer_link(peer.get_member())
-            && !link.is_perfect()
-        {
-            return self.0.endpoint.delay_queues.delay_transmission(&link, destination, datagrams);
-        }
-        self.0.endpoint.transmit_datagrams(destination, datagrams).await;
-    }
-
-    /// Ticks all sessions together, so that an idle validator wakes once for them.
-    pub(super) async fn run_session_timer(self) {
-        loop {
-            let deadline = Instant::now() + TICK_INTERVAL;
-            sleep_until(deadline).await;
-            let lateness = deadline.elapsed();
-            *self.0.endpoint.tick_lateness.lock() = lateness;
-            let samples = self.0.endpoint.tick_sessions();
-            let fault_limit = self.get_table().committee.get_fault_limit();
-            self.0.uplink.record_path_samples(&samples, fault_limit, lateness);
-        }
-    }
-
-    /// Binds `address` and receives datagrams. Until the bind succeeds, every session uses TCP.
-    pub(super) async fn run_endpoint(self, address: SocketAddr) {
-        let (endpoint, socket) = (&self.0.endpoint, Arc::new(wait_for_socket(address).await));
-        *endpoint.socket.lock() = Arc::downgrade(&socket);
-        let (socket, state) = &*socket;
-        let mut storage = vec![0; READ_BUFFER_COUNT * READ_BUFFER_BYTES];
-        let mut buffers: Vec<_> =
-            storage.chunks_mut(READ_BUFFER_BYTES).map(IoSliceMut::new).collect();
-        let mut reads = [RecvMeta::default(); READ_BUFFER_COUNT];
-        // Since the socket was last empty.
-        let mut read_bytes = 0;
-        loop {
-            let receive = || {
-                let result = state.recv(socket.into(), &mut buffers, &mut reads);
-                result.inspect_err(|_| read_bytes = 0)
-            };
-            // A failed read counts as loss.
-            let read_count = socket.async_io(Interest::READABLE, receive).await.unwrap_or(0);
-            for (buffer, read) in buffers.iter_mut().zip(&reads[..read_count]) {
-                let bytes = &mut buffer[..read.len];
-                read_bytes += read.len + READ_OVERHEAD_BYTES;
-                #[cfg(feature = "fault-injection")]
-                if self.delay_reception(read, bytes) {
-                    continue;
+        let (mut io, mut buffers) = (DatagramIo::new(&transport, address), Buffers::default());
+        let (clock_origin, mut tick_timer) = (Instant::now(), pin!(sleep(TICK_INTERVAL)));
+        let mut run_round = |context: &mut Context<'_>| {
+            let sessions = &mut *self.sessions.lock();
+            let has_more_input = sessions.receive_datagrams(&mut io, context, clock_origin);
+            // All sessions tick together, so that an idle validator wakes once for them.
+            while tick_timer.as_mut().poll(context).is_ready() {
+                let now = Instant::now();
+                sessions.handle_tick(&transport, now - clock_origin, now - tick_timer.deadline());
+                io.socket.retry_bind();
+                tick_timer.as_mut().reset(now + TICK_INTERVAL);
+            }
+            if io.socket.flush_backlog(context) {
+                sessions.drivers.iter().for_each(|(index, _)| self.wake_queue.wake_session(index));
+            }
+            self.wake_queue.drain_indexes(context, |index| {
+                if let Some(driver) = sessions.drivers.get_mut(index) {
+                    driver.may_have_frames = true;
+                    sessions.ready.insert_session(index, driver);
                 }
-                endpoint.route_datagrams(read.addr, bytes, read.stride);
+            });
+            let (uplink, handler, buffers) = (transport.get_uplink(), &handler, &mut buffers);
+            sessions.serve_ready(&mut Round {
+                io: &mut io,
+                buffers,
+                uplink,
+                handler,
+                clock_origin,
+            });
+            io.finish_round(context);
+            if has_more_input || !sessions.ready.is_empty() {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
             }
-            // The socket may have been full, and the gaps would follow what it held.
-            if read_bytes >= UDP_BUFFER_BYTES {
-                read_bytes = 0;
-                endpoint.sessions.lock().values().for_each(|it| it.handle_socket_overflow());
-                // This lets the links run during a flood. Yielding sooner would let the socket
-                // overflow while they send.
-                tokio::task::yield_now().await;
-            }
+        };
+        loop {
+            // A round bounds its own work. With Tokio's budget, TCP would overtake due datagrams.
+            tokio::task::unconstrained(poll_fn(&mut run_round)).await;
+            tokio::task::yield_now().await;
         }
     }
 }
 
-/// Retries, because the task of an earlier listener may still hold the port.
-async fn wait_for_socket(address: SocketAddr) -> (UdpSocket, UdpSocketState) {
-    let mut failure_count = 0u64;
-    loop {
-        match bind_socket(address).await {
-            Ok(socket) => return socket,
-            Err(error) if failure_count == BIND_WARNING_FAILURE_COUNT => {
-                tracing::warn!(%address, %error, "cannot bind the UDP port, so all links use TCP");
+impl Sessions {
+    /// Returns whether the socket may hold more.
+    fn receive_datagrams(
+        &mut self,
+        io: &mut DatagramIo,
+        context: &mut Context<'_>,
+        clock_origin: Instant,
+    ) -> bool {
+        let Self { drivers, indexes, ready, .. } = self;
+        let was_full = io.receive_datagrams(context, |source, datagram, now| {
+            if let Some(&index) = datagram.first_chunk().and_then(|id| indexes.get(id)) {
+                drivers[index].handle_datagram(source, datagram, now - clock_origin);
+                ready.insert_session(index, &mut drivers[index]);
             }
-            Err(_) => {}
+        });
+        // The gaps of an overflow follow what the socket held.
+        if was_full {
+            drivers.iter_mut().for_each(|(_, driver)| driver.session.handle_socket_overflow());
         }
-        failure_count += 1;
-        sleep(TICK_INTERVAL).await;
+        was_full
+    }
+
+    /// Gives each ready session one turn. One with more work stays ready.
+    fn serve_ready<H: FrameHandler>(&mut self, round: &mut Round<'_, H>) {
+        for _ in 0..self.ready.start_round() {
+            if self.tables.has_changed().unwrap_or(false) {
+                self.tables.mark_unchanged();
+                self.drivers.iter_mut().for_each(|(_, driver)| driver.read_role());
+            }
+            if let Some((index, driver)) = self.ready.pop_session(&mut self.drivers)
+                && driver.run_turn(round)
+            {
+                self.ready.insert_session(index, driver);
+            }
+        }
+    }
+
+    fn handle_tick(&mut self, transport: &Transport, now: Duration, lateness: Duration) {
+        // The sessions of a peer share their path, and the control session notices a blockage first.
+        let blocked_peers: Vec<_> = (self.drivers.iter_mut())
+            .filter_map(|(_, it)| it.session.take_blockage().then_some(Arc::as_ptr(&it.peer)))
+            .collect();
+        let mut samples = Vec::new();
+        for (index, driver) in &mut self.drivers {
+            let is_blocked = blocked_peers.contains(&Arc::as_ptr(&driver.peer));
+            if driver.handle_tick(now, is_blocked, &mut samples) {
+                self.ready.insert_session(index, driver);
+            }
+        }
+        *transport.0.tick_lateness.lock() = lateness;
+        let fault_limit = self.tables.borrow().committee.get_fault_limit();
+        transport.get_uplink().record_path_samples(&samples, fault_limit, lateness);
     }
 }
 
-async fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketState)> {
-    let socket = UdpSocket::bind(address).await?;
-    let state = UdpSocketState::new((&socket).into())?;
-    state.set_send_buffer_size((&socket).into(), UDP_BUFFER_BYTES)?;
-    state.set_recv_buffer_size((&socket).into(), MAX_RECEIVE_BUFFER_BYTES)?;
-    // Linux reports twice the size that was set (socket(7)).
-    let divisor = if cfg!(target_os = "linux") { 2 } else { 1 };
-    let buffer_bytes = state.recv_buffer_size((&socket).into())? / divisor;
-    if buffer_bytes < UDP_BUFFER_BYTES {
-        tracing::warn!(
-            buffer_bytes,
-            "the UDP receive buffer is small, so links will fall back to TCP under load: set \
-             net.core.rmem_max to at least {UDP_BUFFER_BYTES}"
-        );
+impl SessionHandle<'_> {
+    /// Applies `update`, and wakes the event loop if that has created work for it.
+    pub fn update_driver<T>(&self, update: impl FnOnce(&mut SessionDriver) -> T) -> T {
+        let driver = &mut self.endpoint.sessions.lock().drivers[self.index];
+        let result = update(driver);
+        if driver.has_work() {
+            self.endpoint.wake_queue.wake_session(self.index);
+        }
+        result
     }
-    Ok((socket, state))
+
+    /// Waits until `take` returns a value, or the session fails. Only the link's task may call it.
+    pub async fn wait_for<T>(
+        &self,
+        mut take: impl FnMut(&mut SessionDriver) -> Option<T>,
+    ) -> io::Result<T> {
+        poll_fn(|context| {
+            let driver = &mut self.endpoint.sessions.lock().drivers[self.index];
+            if let Some(error) = driver.error.take() {
+                return Poll::Ready(Err(error));
+            }
+            driver.link_waker.get_or_insert_with(|| context.waker().clone());
+            take(driver).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
+        })
+        .await
+    }
+}
+
+impl Drop for SessionHandle<'_> {
+    fn drop(&mut self) {
+        let mut sessions = self.endpoint.sessions.lock();
+        sessions.indexes.remove(&self.id);
+        let _driver = sessions.drivers.remove(self.index);
+    }
 }
