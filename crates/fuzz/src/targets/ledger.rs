@@ -125,7 +125,7 @@ impl Target for RangeTarget {
             return false;
         };
         let (mut ledger, _directory) = samples::create_ledger(1);
-        let is_imported = ledger.import(range).is_ok();
+        let is_imported = ledger.import_range(range).is_ok();
         assert!(read_ledger(&ledger), "a read fails after an import");
         is_imported
     }

@@ -61,7 +61,7 @@ pub struct VerifiedHeader {
     frontier: Frontier,
 }
 
-/// Certified blocks that [`crate::Ledger::import`] accepts.
+/// Certified blocks that [`crate::Ledger::import_range`] accepts.
 #[derive(Debug)]
 pub struct VerifiedRange {
     pub(super) start: ScanStart,

@@ -164,7 +164,10 @@ impl Ledger {
     ///
     /// The blocks of a tail wait for a later range with a certificate; see [`LedgerReader::get_staged_end`].
     /// If they are too many for memory, that import stores them and fails, and reopening recovers them.
-    pub fn import(&mut self, range: VerifiedRange) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
+    pub fn import_range(
+        &mut self,
+        range: VerifiedRange,
+    ) -> Result<Vec<Arc<LedgerBlock>>, ImportError> {
         let result = self.import_with_staging(range.commits, range.tail);
         *self.shared.staged_end.lock() = self.staged.as_ref().map(StagedBlocks::get_end);
         result

@@ -18,7 +18,7 @@ fn ranges_from_sources_with_different_certificates_import_in_order() {
         .map_while(|index| download_range(&sources[index % 2], start + 5000 * index as u64, 5000));
     for range in ranges.collect::<Vec<_>>() {
         assert!(range.0.byte_count < 5000 + 5000);
-        behind.blocks.extend(behind.ledger.import(verify_range(range).unwrap()).unwrap());
+        behind.blocks.extend(behind.ledger.import_range(verify_range(range).unwrap()).unwrap());
     }
     assert_eq!(behind.blocks.len(), 100);
     assert_eq!(behind.ledger.get_chain_state(), sources[0].ledger.get_chain_state());
@@ -36,10 +36,10 @@ fn block_delivered_by_consensus_and_by_catch_up_is_appended_once() {
     for _ in 3..8 {
         state = build_next_block(&mut behind.ledger, &state);
     }
-    behind.blocks.extend(behind.ledger.import(fetch_range(&source, 0, u64::MAX)).unwrap());
+    behind.blocks.extend(behind.ledger.import_range(fetch_range(&source, 0, u64::MAX)).unwrap());
     assert!(behind.ledger.commit(&source.ledger.get_head().unwrap()).unwrap().is_empty());
     behind.blocks.extend(behind.ledger.commit(&certify_state(&state)).unwrap());
-    assert!(behind.ledger.import(fetch_range(&source, 0, u64::MAX)).unwrap().is_empty());
+    assert!(behind.ledger.import_range(fetch_range(&source, 0, u64::MAX)).unwrap().is_empty());
     assert_contents(&behind.ledger, &TestLedger::new(8).blocks);
     assert_eq!(behind.blocks.len(), 8);
 }
@@ -47,7 +47,7 @@ fn block_delivered_by_consensus_and_by_catch_up_is_appended_once() {
 #[test]
 fn range_above_the_head_is_refused() {
     let (source, mut behind) = (TestLedger::new(30), TestLedger::new(2));
-    let result = behind.ledger.import(fetch_range(&source, 8000, 1));
+    let result = behind.ledger.import_range(fetch_range(&source, 8000, 1));
     assert!(matches!(result, Err(ImportError::Disconnected(_))));
     behind.commit_blocks(1);
     assert_contents(&behind.ledger, &behind.blocks);

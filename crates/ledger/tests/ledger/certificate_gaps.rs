@@ -159,7 +159,7 @@ fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
     let reader = behind.ledger.get_reader();
     let error = loop {
         let (offset, _) = reader.get_staged_end().unwrap_or(reader.get_stream_end());
-        match behind.ledger.import(fetch_range(&source, offset - 1, 9000)) {
+        match behind.ledger.import_range(fetch_range(&source, offset - 1, 9000)) {
             Ok(blocks) => assert!(blocks.is_empty()),
             Err(error) => break error,
         }
@@ -175,7 +175,7 @@ fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
     let mut behind = behind.reopen_ledger();
     assert_eq!(behind.ledger.get_lost_positions(), None);
     let offset = behind.ledger.get_reader().get_byte_count();
-    behind.ledger.import(fetch_range(&source, offset, 9000)).unwrap();
+    behind.ledger.import_range(fetch_range(&source, offset, 9000)).unwrap();
     assert_contents(&behind.ledger, &intact.blocks);
     repair_ledger(&behind.ledger, &intact);
     assert_no_gap(&behind);
@@ -185,10 +185,10 @@ fn a_gap_is_imported_in_parts_and_its_certificates_are_fetched_later() {
 #[test]
 fn a_short_tail_is_imported_without_reopening() {
     let (intact, mut behind) = (TestLedger::new(100), TestLedger::new(3));
-    behind.ledger.import(fetch_range(&copy_long_gap().0, 0, 9000)).unwrap();
+    behind.ledger.import_range(fetch_range(&copy_long_gap().0, 0, 9000)).unwrap();
     let (offset, _) = behind.ledger.get_reader().get_staged_end().unwrap();
-    assert!(behind.ledger.import(fetch_range(&intact, offset + 9000, 1)).is_err());
-    behind.ledger.import(fetch_range(&intact, offset, u64::MAX)).unwrap();
+    assert!(behind.ledger.import_range(fetch_range(&intact, offset + 9000, 1)).is_err());
+    behind.ledger.import_range(fetch_range(&intact, offset, u64::MAX)).unwrap();
     assert_eq!(behind.ledger.get_reader().get_staged_end(), None);
     assert_contents(&behind.ledger, &intact.blocks);
 }

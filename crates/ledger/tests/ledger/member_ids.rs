@@ -167,7 +167,7 @@ fn a_voted_block_with_one_id_under_many_keys_is_rebuilt_and_answers_each_key() {
     let mut copy = TestLedger::new(0);
     while copy.ledger.get_head().map(|it| it.header) != test.ledger.get_head().map(|it| it.header) {
         let offset = copy.ledger.get_reader().get_byte_count();
-        copy.blocks.extend(copy.ledger.import(fetch_range(&test, offset, 1 << 20)).unwrap());
+        copy.blocks.extend(copy.ledger.import_range(fetch_range(&test, offset, 1 << 20)).unwrap());
     }
     for test in [test.reopen_ledger(), copy] {
         assert_contents(&test.ledger, &test.blocks);

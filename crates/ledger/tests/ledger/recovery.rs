@@ -310,7 +310,7 @@ fn open_ledger_and_its_handles_follow_a_set_change() {
     let header = reader.export_range(0, u64::MAX).unwrap().unwrap();
     let range = reader.read_range(Position(0), u64::MAX, u64::MAX, &state.header).unwrap();
     let requests = range.entries.into_iter().map(|entry| entry.request);
-    follower.import(header.attach_entries(requests).unwrap()).unwrap();
+    follower.import_range(header.attach_entries(requests).unwrap()).unwrap();
     assert_eq!(follower.get_chain_state(), state);
     drop(follower);
     let follower = open(follower_directory.path()).unwrap();

@@ -100,7 +100,7 @@ pub fn assert_no_wrong_answer(ledger: &Ledger, source: &TestLedger) {
 
 pub fn catch_up(ledger: &mut Ledger, source: &TestLedger) {
     while let Some(range) = download_range(source, ledger.get_reader().get_byte_count(), 5000) {
-        ledger.import(verify_range(range).unwrap()).unwrap();
+        ledger.import_range(verify_range(range).unwrap()).unwrap();
     }
 }
 

@@ -120,7 +120,7 @@ fn rebuild_past_a_damaged_block_needs_only_its_range_and_discards_only_the_damag
             catch_up(&mut ledger, &source);
         } else {
             let offset = ledger.get_reader().get_byte_count();
-            ledger.import(fetch_range(&source, offset, 3 * SEGMENT_BYTES - offset)).unwrap();
+            ledger.import_range(fetch_range(&source, offset, 3 * SEGMENT_BYTES - offset)).unwrap();
             assert!(is_reopening_requested(&ledger, &source));
             drop(ledger);
             ledger = open_ledger(directory, options.clone());

@@ -134,7 +134,7 @@ impl LedgerThread {
             LedgerCommand::Import(range, reply) => {
                 self.wait_for_appends()?;
                 let height = self.ledger.get_chain_state().header.height;
-                let result = self.ledger.import(*range);
+                let result = self.ledger.import_range(*range);
                 let is_imported = result.is_ok();
                 match result {
                     Err(ImportError::Io(error)) => return Err(error),

@@ -202,7 +202,7 @@ async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
             else {
                 panic!("no import within {TEST_TIMEOUT:?}");
             };
-            let _ = reply.send(destination.import(*range).is_ok());
+            let _ = reply.send(destination.import_range(*range).is_ok());
         }
         destination.get_chain_state()
     });
@@ -358,7 +358,7 @@ async fn a_follower_is_served_in_every_protocol_version_since_the_format_froze()
     let (fixture, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
     let (committee, key) = (fixture.committee.clone(), fixture.validator_keys[0].get_public_key());
     let mut ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
-    ledger.import(certify_blocks(&fixture, &[None; 2])).unwrap();
+    ledger.import_range(certify_blocks(&fixture, &[None; 2])).unwrap();
     let responder = spawn_responder(&fixture, &ledger, &CoreHandle::new(Default::default()));
     let request = build_header_request(0);
     let count_blocks = |frame| count_served_blocks(&responder, key, frame);

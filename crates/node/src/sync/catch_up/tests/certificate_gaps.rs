@@ -51,7 +51,7 @@ fn import_ranges(
         let Some(LedgerCommand::Import(range, reply)) = command else {
             panic!("no import within {TEST_TIMEOUT:?}");
         };
-        ledger.import(*range)?;
+        ledger.import_range(*range)?;
         let _ = reply.send(true);
     }
     Ok(())
@@ -77,7 +77,7 @@ async fn a_gap_of_all_sources_is_downloaded_in_ranges_of_the_requested_length() 
         Some(response)
     };
     let network = connect_nodes(&fixture, readers, forge_ancestor, false).await;
-    ledger.import(download_first_range(&network).await.unwrap()).unwrap();
+    ledger.import_range(download_first_range(&network).await.unwrap()).unwrap();
     let probes = crate::common::progress::ProgressProbes::default();
     probes.watch_ledger_thread(ledger.get_reader(), || Duration::MAX);
     assert_eq!(probes.measure_steps(), [("ledger", Duration::MAX)]);
@@ -113,7 +113,7 @@ async fn staged_blocks_do_not_hide_sources_that_end_among_them() {
     let (short, _short_directory) = create_source(&fixture, 100, false);
     let (mut ledger, _directory) = create_source(&fixture, 0, false);
     let network = connect_nodes(&fixture, [&source; 4].map(Ledger::get_reader), Some, false).await;
-    ledger.import(download_first_range(&network).await.unwrap()).unwrap();
+    ledger.import_range(download_first_range(&network).await.unwrap()).unwrap();
     assert!(ledger.get_reader().get_staged_end().unwrap().1 > Height(100));
 
     let readers = [&short, &short, &short, &ledger].map(Ledger::get_reader);

@@ -51,6 +51,6 @@ fn client_imports_the_frozen_range() {
     let chunk = chunk.unwrap().decode(SOURCES[0], header.get_positions(), None).unwrap();
     assert!(matches!(chunk.judge_source(&fixture.committee), ChunkVerdict::Certified));
     let (mut ledger, _directory) = open_ledger(&fixture);
-    ledger.import(header.attach_entries(chunk.requests.into_iter()).unwrap()).unwrap();
+    ledger.import_range(header.attach_entries(chunk.requests.into_iter()).unwrap()).unwrap();
     assert_eq!(ledger.get_chain_state().header.entry_count, 4);
 }
