@@ -180,4 +180,14 @@ pub struct Backlogs {
     pub processor: Duration,
     /// Batches that wait for the link.
     pub uplink: Duration,
+    /// The rates at which the link drains its queues, if the driver measures them.
+    pub link_rates: Option<LinkRates>,
+}
+
+/// The estimated rates of a validator's link, in bytes per second with packet headers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct LinkRates {
+    pub uplink: u64,
+    pub downlink: u64,
 }

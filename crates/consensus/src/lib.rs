@@ -37,7 +37,7 @@ pub use bft::{get_leader_order, predict_leaders};
 pub use config::{Config, Parameters};
 pub use dissemination::Diagnostics;
 pub use interface::{
-    Action, Backlogs, BuildId, CheckRequest, Event, Now, Recipient, RecoveredState,
+    Action, Backlogs, BuildId, CheckRequest, Event, LinkRates, Now, Recipient, RecoveredState,
 };
 use kiravale_kernel::readiness;
 pub use kiravale_kernel::{

@@ -56,6 +56,8 @@ struct Overload {
     /// The highest queueing delay since the last check, and the time since then.
     checked_delay: Duration,
     unchecked_duration: Duration,
+    /// The fraction of the traffic that the link did not deliver at the last check.
+    checked_excess: f64,
 }
 
 impl RateEstimator {
@@ -116,7 +118,7 @@ impl RateEstimator {
         }
         let is_sustained =
             excess.min(previous_excess) * MAX_EXCESS_RATIO > excess.max(previous_excess);
-        if self.advance_overload(signal, is_sustained, duration) {
+        if self.advance_overload(signal, excess, is_sustained, duration) {
             let rate = compute_rate(delivered_fraction).min(self.get_rate());
             let rate = rate.max(self.configured_rate * MIN_RATE_FRACTION);
             self.measurement = Measurement { rate, age: Duration::ZERO };
@@ -127,6 +129,7 @@ impl RateEstimator {
     fn advance_overload(
         &mut self,
         signal: LinkSignal,
+        excess: f64,
         is_sustained: bool,
         duration: Duration,
     ) -> bool {
@@ -136,6 +139,7 @@ impl RateEstimator {
                 measurement_count: 1,
                 checked_delay: signal.queueing_delay,
                 unchecked_duration: Duration::ZERO,
+                checked_excess: excess,
             });
             return is_sustained;
         };
@@ -144,7 +148,9 @@ impl RateEstimator {
         if overload.unchecked_duration < RESPONSE_TIME {
             return false;
         }
-        let is_falling = signal.queueing_delay + MIN_QUEUEING_DELAY / 2 <= overload.checked_delay;
+        let is_falling = signal.queueing_delay + MIN_QUEUEING_DELAY / 2 <= overload.checked_delay
+            || excess + MIN_LOSS_FRACTION <= overload.checked_excess;
+        overload.checked_excess = excess;
         (overload.checked_delay, overload.unchecked_duration) =
             (signal.queueing_delay, Duration::ZERO);
         overload.measurement_count += u32::from(!is_falling);

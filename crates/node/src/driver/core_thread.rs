@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{
-    Action, Backlogs, Config, Event, Now, Phase, Recipient, RecoveredState, Route, Status,
-    Validator,
+    Action, Backlogs, Config, Event, LinkRates, Now, Phase, Recipient, RecoveredState, Route,
+    Status, Validator,
 };
 use kiravale_network::{Channel, Priority, Transport};
 use kiravale_types::{Committee, Height, SecretKey, ValidatorIndex};
@@ -241,7 +241,9 @@ impl Dispatcher {
     /// The core itself times the verification of batches, builds and syncs.
     fn measure_backlog(&self, core: &CoreHandle) -> Backlogs {
         let processor = core.take_input_backlog().max(self.transport.get_thread_backlog());
-        Backlogs { processor, uplink: self.transport.get_uplink_backlog() }
+        let rates = self.transport.get_uplink().get_link_rates();
+        let link_rates = Some(LinkRates { uplink: rates.uplink, downlink: rates.downlink });
+        Backlogs { processor, uplink: self.transport.get_uplink_backlog(), link_rates }
     }
 
     fn dispatch_actions(&self, actions: Vec<Action>) {

@@ -180,6 +180,10 @@ impl Scrape {
         let help = "How long the uplink takes for the queued batches.";
         let backlog = transport.get_uplink_backlog();
         self.add_gauge("uplink_backlog_seconds", help, backlog.as_secs_f64())?;
+        let help = "The estimated rate of its link.";
+        let rates = transport.get_uplink().get_link_rates();
+        let rates = [(["uplink"], rates.uplink as f64), (["downlink"], rates.downlink as f64)];
+        self.add_gauges("link_rate_bytes_per_second", help, ["direction"], rates)?;
         let help = "How late the transport thread is.";
         let backlog = transport.get_thread_backlog();
         self.add_gauge("transport_backlog_seconds", help, backlog.as_secs_f64())?;

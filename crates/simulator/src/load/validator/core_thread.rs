@@ -113,6 +113,7 @@ impl Process {
             let backlog = Backlogs {
                 processor: std::mem::take(&mut core.input_backlog),
                 uplink: env.links.get_batch_backlog(self.id.validator, time),
+                link_rates: None,
             };
             core.events.push((Event::Backlog(backlog), time));
         }

@@ -1,5 +1,8 @@
 //! Measures both directions of a validator's link. It has no clock.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
