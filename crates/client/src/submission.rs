@@ -30,6 +30,8 @@ use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
 
 /// After this long without an outcome, the cause may be a validator set with unknown keys.
 pub(crate) const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// While validators of the known set report a missing quorum, the interval doubles to this many ticks.
+const OUTAGE_PROBE_TICK_COUNT: usize = 8;
 
 /// One submission.
 pub(crate) struct Job {
@@ -53,6 +55,8 @@ pub(crate) struct SubmissionTask {
     home_member: String,
     /// It keeps the connection open while it is unused.
     home: ValidatorClient,
+    /// Likewise, for [`Submitter::get_standby`].
+    standby: Option<ValidatorClient>,
     token_refusals: TokenRefusals,
     /// For each validator, the latest `expires_at` that it has called expired.
     expiry_claims: BTreeMap<ValidatorIndex, Timestamp>,
@@ -67,6 +71,8 @@ pub(crate) struct SubmissionTask {
     set_query_targets: BTreeSet<ValidatorIndex>,
     /// The ticks of `SET_PROBE_INTERVAL` with pending requests since the last outcome.
     stalled_tick_count: usize,
+    /// Whether a validator has refused a request for a missing quorum since the last tick.
+    is_quorum_missing: bool,
 }
 
 type Queries = FuturesUnordered<BoxFuture<'static, Event>>;
@@ -145,6 +151,7 @@ impl SubmissionTask {
             committee,
             home_member,
             home,
+            standby: None,
             expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
             rejection_resolver: RejectionResolver::new(reader.clone()).into(),
             rejection_queries: Queries::new(),
@@ -157,6 +164,7 @@ impl SubmissionTask {
             set_queries: Queries::new(),
             set_query_targets: BTreeSet::new(),
             stalled_tick_count: 0,
+            is_quorum_missing: false,
         }
     }
 
@@ -182,9 +190,9 @@ impl SubmissionTask {
             }
             self.follow_set_change();
             let now = self.clock_origin.elapsed();
-            for action in self.submitter.poll_actions(now, Timestamp::read_system_clock()) {
-                self.perform_action(action);
-            }
+            let actions = self.submitter.poll_actions(now, Timestamp::read_system_clock());
+            self.update_standby();
+            actions.into_iter().for_each(|action| self.perform_action(action));
             // A timer that fires early is harmless, so it is reset only to an earlier time.
             if let Some(deadline) = self.submitter.get_deadline(now)
                 && (!is_timer_set || self.clock_origin + deadline < timer.deadline())
@@ -198,9 +206,22 @@ impl SubmissionTask {
     /// Counts a tick, and returns a probe unless there was an outcome since the previous tick.
     fn build_set_probe(&mut self) -> Option<BoxFuture<'static, ()>> {
         self.stalled_tick_count += 1;
+        if std::mem::take(&mut self.is_quorum_missing)
+            && !self.stalled_tick_count.is_power_of_two()
+            && !self.stalled_tick_count.is_multiple_of(OUTAGE_PROBE_TICK_COUNT)
+        {
+            return None;
+        }
         let (attempt_index, reader) =
             (self.stalled_tick_count.checked_sub(2)?, self.reader.clone());
         Some(async move { reader.probe_validator_set(attempt_index).await }.boxed())
+    }
+
+    fn update_standby(&mut self) {
+        let standby = self.submitter.get_standby();
+        if standby != self.standby.as_ref().map(ValidatorClient::get_validator) {
+            self.standby = standby.map(|validator| self.reader.pool.select_validator(validator));
+        }
     }
 
     fn push_job(&mut self, job: Job) {
@@ -287,6 +308,7 @@ impl SubmissionTask {
             Ok(_) | Err(Error::Conflict(_)) => Reply::Recorded,
             &Err(Error::Refused { reason, retry_after, ref alternatives, .. }) => {
                 let (cause, alternatives) = (decode_refusal(reason), alternatives.clone());
+                self.is_quorum_missing |= cause == RefusalCause::NoQuorum;
                 Reply::Refused { cause, retry_after, alternatives }
             }
             Err(Error::Rejected { reason: RejectionReason::Absent, .. }) => Reply::Rejected,
@@ -440,7 +462,7 @@ impl SubmissionTask {
             Action::OpenStream(validator) => {
                 let (requests, mut receiver) = mpsc::unbounded_channel();
                 let messages = stream::poll_fn(move |context| receiver.poll_recv(context));
-                if self.submitter.is_probing() {
+                if self.submitter.is_probing() && self.submitter.get_standby() != Some(validator) {
                     pool.forget_connection(validator);
                 }
                 let replies = pool.select_validator(validator).open_submit_stream(messages);
@@ -461,10 +483,11 @@ impl SubmissionTask {
             }
             Action::CloseStream(validator) => drop(self.streams.remove(&validator)),
             Action::QueryStatus(validator) => {
-                let is_home = validator == self.home.get_validator();
+                let is_shared = validator != self.home.get_validator()
+                    && Some(validator) != self.submitter.get_standby();
                 let limit = 2 * pool.identity.config.response_timeout;
                 let report =
-                    timeout(limit, query_status(pool.select_validator(validator), is_home));
+                    timeout(limit, query_status(pool.select_validator(validator), is_shared));
                 let event = report.map(move |it| Event::Status(validator, it.ok().flatten()));
                 self.status_queries.push(event.boxed());
             }
@@ -497,8 +520,8 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
     }
 }
 
-/// A query to the home validator also tests this client's own path to it, so it is not shared.
-async fn query_status(client: ValidatorClient, is_home: bool) -> Option<StatusReport> {
+/// A query to the home validator or the standby also tests this client's own path, so it is not shared.
+async fn query_status(client: ValidatorClient, is_shared: bool) -> Option<StatusReport> {
     let cache = &client.0.identity.consortium.status_reports;
-    if is_home { query_report(&client).await.ok() } else { cache.get_report(&client).await.ok() }
+    if is_shared { cache.get_report(&client).await.ok() } else { query_report(&client).await.ok() }
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_flow::Credit;
+use kiravale_flow::{Credit, PeerReport};
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
+use kiravale_types::limits::MAX_VALIDATOR_COUNT;
 use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Height, Position, PublicKey,
@@ -93,16 +94,10 @@ impl ResponseVerifier {
                 .await?;
             }
         }
-        let credit =
-            response.credit.map(|v1::Credit { limit_bytes, is_congested, alternatives }| Credit {
-                limit_bytes,
-                is_congested,
-                alternatives: decode_alternatives(&alternatives),
-            });
         Ok(SubmitReply {
             tag: response.tag,
             has_set_changes: !response.set_changes.is_empty(),
-            credit,
+            credit: response.credit.map(decode_credit),
             client: self.client.clone(),
             outcome: response.outcome,
             head: self.head.clone(),
@@ -160,7 +155,7 @@ impl SubmitReply {
                 validator,
                 reason: refusal.reason(),
                 retry_after: Duration::from_millis(refusal.retry_after_ms.into()),
-                alternatives: decode_alternatives(&refusal.alternatives),
+                alternatives: decode_indexes(&refusal.alternatives, MAX_ALTERNATIVE_COUNT),
             }),
             Outcome::Rejected(rejection) => Err(Error::Rejected {
                 validator,
@@ -183,8 +178,20 @@ pub(crate) fn check_content(
     }
 }
 
-fn decode_alternatives(indexes: &[u32]) -> Vec<ValidatorIndex> {
-    indexes.iter().copied().flat_map(decode_validator_index).take(MAX_ALTERNATIVE_COUNT).collect()
+fn decode_credit(credit: v1::Credit) -> Credit {
+    Credit {
+        limit_bytes: credit.limit_bytes,
+        is_congested: credit.is_congested,
+        alternatives: decode_indexes(&credit.alternatives, MAX_ALTERNATIVE_COUNT),
+        peer_report: credit.peer_report.map(|report| PeerReport {
+            standbys: decode_indexes(&report.standbys, MAX_ALTERNATIVE_COUNT),
+            unavailable: decode_indexes(&report.unavailable, MAX_VALIDATOR_COUNT),
+        }),
+    }
+}
+
+fn decode_indexes(indexes: &[u32], max_count: usize) -> Vec<ValidatorIndex> {
+    indexes.iter().copied().flat_map(decode_validator_index).take(max_count).collect()
 }
 
 type Cause = Box<dyn std::error::Error>;

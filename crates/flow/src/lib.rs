@@ -5,14 +5,16 @@
 
 mod admission;
 mod messages;
+mod peer_hints;
 mod submitter;
 
 pub use admission::{
     Admission, AdmissionOutput, AdmissionStatistics, Lane, MAX_TRANSIT_BYTES, Read, Source,
-    StreamId, UploadPacer, choose_alternatives, find_failure,
+    StreamId, UploadPacer, find_failure,
 };
 pub use messages::{
-    ClientMessage, Credit, Demand, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT, RefusalCause,
-    Reply, StatusReport,
+    ClientMessage, Credit, Demand, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT, PeerReport,
+    RefusalCause, Reply, StatusReport,
 };
+pub use peer_hints::{PeerReporter, choose_alternatives};
 pub use submitter::{Action, PendingRequest, Submitter, SubmitterConfig};

@@ -46,8 +46,19 @@ pub struct Credit {
     pub limit_bytes: u64,
     /// Whether the member's streams get credit only on [`Demand`].
     pub is_congested: bool,
-    /// In the first credit, validators nearby for the case that this one fails.
+    /// With each `peer_report`, validators nearby for the case that this one fails.
     pub alternatives: Vec<ValidatorIndex>,
+    /// Present in the first credit, and after each change.
+    pub peer_report: Option<PeerReport>,
+}
+
+/// A validator's unproven view of its peers.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct PeerReport {
+    /// Validators that an outage of this one's region would spare.
+    pub standbys: Vec<ValidatorIndex>,
+    /// Those that are silent, or lag.
+    pub unavailable: Vec<ValidatorIndex>,
 }
 
 /// A validator's answer to one request, after the client's driver has verified it.

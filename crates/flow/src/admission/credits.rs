@@ -149,7 +149,12 @@ impl<S: Clone> MemberCredits<S> {
             std::mem::replace(&mut stream.sent_limit_bytes, limit_bytes) != limit_bytes;
         stream.max_limit_bytes = stream.max_limit_bytes.max(limit_bytes);
         let is_due = std::mem::take(&mut stream.is_notified) || is_changed;
-        is_due.then(|| Credit { limit_bytes, is_congested, alternatives: Vec::new() })
+        is_due.then(|| Credit {
+            limit_bytes,
+            is_congested,
+            alternatives: Vec::new(),
+            peer_report: None,
+        })
     }
 
     /// A mode switch is no overload: grants would add messages while its backlog drains.

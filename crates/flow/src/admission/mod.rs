@@ -21,7 +21,7 @@ use self::credits::MemberCredits;
 use self::demand::DemandEstimator;
 use self::fair_queue::{Class, FairQueue};
 pub use self::pacer::{Read, UploadPacer};
-pub use self::status::{Lane, MAX_TRANSIT_BYTES, choose_alternatives, find_failure};
+pub use self::status::{Lane, MAX_TRANSIT_BYTES, find_failure};
 use self::window::Window;
 use crate::{Credit, Demand};
 

@@ -5,6 +5,7 @@
 //! | A certificate or conflict verifies | The request is complete. |
 //! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
 //! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
+//! | Refusal for a missing quorum | All of that validator's requests are resent. New connections back off. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
 //! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
@@ -13,13 +14,14 @@
 //! | A validator is left although it delivers | The bytes in flight are limited: see `upload_window`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | Only the requests at a retired key are resent. |
-//! | The home validator is no longer avoided | If it is ready, new requests go there. |
+//! | The home validator is available again | New requests go there: see `standby`. |
 
 mod backoff;
 mod hedges;
 mod queue;
 mod router;
 mod silence;
+mod standby;
 mod stream;
 mod survey;
 mod upload_window;
@@ -34,9 +36,10 @@ use self::hedges::Hedges;
 use self::queue::{PendingQueue, get_sequence};
 use self::router::Router;
 use self::silence::Probe;
+use self::standby::StandbyCheck;
 use self::stream::Stream;
 use self::upload_window::UploadWindow;
-use crate::{ClientMessage, Credit, Demand, Reply, StatusReport};
+use crate::{ClientMessage, Credit, Demand, RefusalCause, Reply, StatusReport};
 
 /// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
@@ -104,6 +107,7 @@ pub struct Submitter<T> {
     timeout_count: u32,
     expiry_query_count: usize,
     is_checking_home: bool,
+    standby_check: StandbyCheck,
     /// When to look for late and expired requests next. `None` only while no request is pending.
     next_check_at: Option<Duration>,
     actions: Vec<Action>,
@@ -127,6 +131,7 @@ impl<T: PendingRequest> Submitter<T> {
             timeout_count: 0,
             expiry_query_count: 0,
             is_checking_home: false,
+            standby_check: StandbyCheck::default(),
             next_check_at: None,
             actions: Vec::new(),
         }
@@ -208,6 +213,13 @@ impl<T: PendingRequest> Submitter<T> {
                 self.queue.requeue_request(sequence, is_current && !cause.is_failure());
                 if is_current && cause.is_failure() {
                     self.router.record_refusal(validator, retry_after, alternatives, now);
+                    let lacks_quorum = cause == RefusalCause::NoQuorum;
+                    self.open_stream(validator, now).lacks_quorum = lacks_quorum;
+                    if lacks_quorum {
+                        self.queue.requeue_validator(validator);
+                        self.hedges.remove_suspect(validator);
+                        self.router.record_missing_quorum(now);
+                    }
                     self.leave_current_validator(now);
                 } else if is_current {
                     self.router.pause_sending(now);
@@ -224,9 +236,13 @@ impl<T: PendingRequest> Submitter<T> {
             return self.handle_failure(validator, now);
         }
         self.probe.iter_mut().for_each(|probe| probe.record_message(validator, now));
+        let mut standbys = Vec::new();
+        if let Some(report) = credit.peer_report {
+            (standbys, stream.unavailable_peers) = (report.standbys, report.unavailable);
+        }
         // Others could pass a client from one accomplice to the next.
         if validator == self.config.home && !credit.alternatives.is_empty() {
-            self.router.set_hints(credit.alternatives);
+            self.router.set_hints(credit.alternatives, standbys);
         }
     }
 
@@ -246,14 +262,9 @@ impl<T: PendingRequest> Submitter<T> {
         now: Duration,
     ) {
         self.hedges.record_status(validator, report);
-        if validator == self.config.home && std::mem::take(&mut self.is_checking_home) {
-            if report.is_some_and(|report| report.is_ready) {
-                // What is late elsewhere returns too.
-                self.next_check_at = Some(now);
-                self.set_current_validator(validator, now);
-            } else {
-                self.router.record_fault(validator, now);
-            }
+        self.handle_standby_status(validator, report, now);
+        if validator == self.config.home {
+            self.handle_home_status(report, now);
         }
     }
 
@@ -278,6 +289,7 @@ impl<T: PendingRequest> Submitter<T> {
         let streams = previous.streams.into_iter();
         self.streams =
             streams.filter_map(|(index, stream)| Some((find_index(index)?, stream))).collect();
+        self.streams.values_mut().for_each(|stream| stream.unavailable_peers.clear());
         let map_action = |action| match action {
             Action::OpenStream(index) => find_index(index).map(Action::OpenStream),
             Action::Send(index, message) => Some(Action::Send(find_index(index)?, message)),
@@ -291,6 +303,7 @@ impl<T: PendingRequest> Submitter<T> {
     /// Applies every rule, and returns what the driver must do, in order.
     pub fn poll_actions(&mut self, now: Duration, wall_time: Timestamp) -> Vec<Action> {
         self.queue.set_queue_times(now);
+        self.apply_peer_report(now);
         self.check_silence(now);
         self.check_suspicion(now);
         if self.queue.get_first_sequence().is_none() {
@@ -309,6 +322,7 @@ impl<T: PendingRequest> Submitter<T> {
         self.send_requests(now);
         self.check_upload_window(now);
         self.check_home(now);
+        self.check_standby(now);
         self.send_pings(now);
         self.close_unused_streams(now);
         std::mem::take(&mut self.actions)
@@ -349,6 +363,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.streams.entry(validator).and_modify(|stream| stream.certified_at = now);
         }
         self.router.record_certificate();
+        self.schedule_standby_check(now);
         Some(request)
     }
 
@@ -366,7 +381,10 @@ impl<T: PendingRequest> Submitter<T> {
         let has_work = self.queue.get_first_unsent().or(self.queue.get_first_unqueried()).is_some();
         let mut blocked_validator = None;
         if has_work && self.router.get_resume_time() <= now {
-            let validator = self.current.unwrap_or_else(|| self.router.choose_validator(now));
+            let validator = self.current.unwrap_or_else(|| {
+                let lacks_quorum = |it| self.streams.get(&it).is_some_and(|it| it.lacks_quorum);
+                self.router.choose_validator(lacks_quorum, now)
+            });
             self.set_current_validator(validator, now);
             if let Some(byte_count) = self.fill_stream(validator, now) {
                 blocked_validator = Some(validator);
@@ -409,17 +427,6 @@ impl<T: PendingRequest> Submitter<T> {
         {
             self.router.record_fault(validator, now);
             self.leave_current_validator(now);
-        }
-    }
-
-    fn check_home(&mut self, now: Duration) {
-        let home = self.config.home;
-        if self.current.is_some_and(|current| current != home)
-            && self.next_check_at.is_some()
-            && !self.router.is_avoided(home, now)
-            && !std::mem::replace(&mut self.is_checking_home, true)
-        {
-            self.actions.push(Action::QueryStatus(home));
         }
     }
 
@@ -475,8 +482,9 @@ impl<T: PendingRequest> Submitter<T> {
             } else {
                 let may_deliver =
                     stream.expected_reply_count > 0 && stream.last_sequence >= first_sequence;
-                let is_useful = (may_deliver || !self.router.is_avoided(validator, now))
-                    && now < stream.used_at + IDLE_STREAM_TIMEOUT;
+                let is_useful =
+                    (may_deliver || stream.lacks_quorum || !self.router.is_avoided(validator, now))
+                        && now < stream.used_at + IDLE_STREAM_TIMEOUT;
                 unused.push((is_useful, stream.used_at, validator));
             }
         }
@@ -496,7 +504,9 @@ impl<T: PendingRequest> Submitter<T> {
     }
 
     fn set_current_validator(&mut self, validator: ValidatorIndex, now: Duration) {
-        self.current = Some(validator);
+        if self.current.replace(validator) != Some(validator) {
+            self.standby_check.clear_schedule();
+        }
         self.open_stream(validator, now);
     }
 

@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 
 use super::SubmitterConfig;
-use super::backoff::Backoff;
+use super::backoff::{Backoff, add_jitter};
+use super::standby::CONNECTION_DELAY;
 
 /// The pause before a consecutive change of validator. The first change has none.
 const CHANGE_PAUSE: RangeInclusive<Duration> = Duration::from_millis(20)..=Duration::from_secs(1);
@@ -25,6 +26,9 @@ const LATE_HOME_AVOIDANCE: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(64);
 /// The same after a refusal. It bounds the effect of a hint's delay.
 const REFUSAL_AVOIDANCE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(8);
+/// Without a quorum, the interval between new connections is a quarter of the outage so far, and at
+/// most this. Open connections are retried meanwhile, so only a client without one waits that long.
+const MAX_CONNECTION_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(super) struct Router {
     home: ValidatorIndex,
@@ -32,6 +36,15 @@ pub(super) struct Router {
     avoided: BTreeMap<ValidatorIndex, Backoff>,
     /// The alternatives that the current or the last validator named.
     hints: Vec<ValidatorIndex>,
+    /// The candidates for `standby` that the home validator named.
+    standby_hints: Vec<ValidatorIndex>,
+    /// It was ready at its last check, and has had no fault since.
+    pub standby: Option<ValidatorIndex>,
+    /// `None` while the current validator reports the home validator unavailable.
+    home_available_at: Option<Duration>,
+    /// The time of the first refusal for a missing quorum since the last certificate.
+    quorum_missing_since: Option<Duration>,
+    next_connection_at: Duration,
     /// The last validator that has refused a request, and so was running.
     last_refuser: Option<ValidatorIndex>,
     changed_at: Option<Duration>,
@@ -47,6 +60,11 @@ impl Router {
             validator_count: config.validator_count as u16,
             avoided: BTreeMap::new(),
             hints: Vec::new(),
+            standby_hints: Vec::new(),
+            standby: None,
+            home_available_at: Some(Duration::ZERO),
+            quorum_missing_since: None,
+            next_connection_at: Duration::ZERO,
             last_refuser: None,
             changed_at: None,
             pause: Backoff::default(),
@@ -64,7 +82,26 @@ impl Router {
 
     /// Records that `validator` was unreachable, silent or wrong.
     pub fn record_fault(&mut self, validator: ValidatorIndex, now: Duration) {
+        self.standby.take_if(|standby| *standby == validator);
         self.avoid_validator(validator, FAULT_AVOIDANCE, now);
+    }
+
+    pub fn is_home_available(&self, now: Duration) -> bool {
+        self.home_available_at.is_some_and(|time| time <= now)
+    }
+
+    pub fn record_home_report(&mut self, is_unavailable: bool, now: Duration) {
+        if is_unavailable {
+            self.home_available_at = None;
+        } else if self.home_available_at.is_none() {
+            self.home_available_at = Some(now + self.rng.random_range(CONNECTION_DELAY));
+        }
+    }
+
+    /// The alternatives of such a refusal are on the refuser's side of a partition.
+    pub fn record_missing_quorum(&mut self, now: Duration) {
+        self.hints.clear();
+        self.quorum_missing_since.get_or_insert(now);
     }
 
     /// Records that the home validator is late, as with a backlog after a mode switch. The client
@@ -89,10 +126,11 @@ impl Router {
     pub fn record_certificate(&mut self) {
         self.pause.reset_duration();
         self.last_refuser = None;
+        (self.quorum_missing_since, self.next_connection_at) = (None, Duration::ZERO);
     }
 
-    pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>) {
-        self.hints = alternatives;
+    pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>, standbys: Vec<ValidatorIndex>) {
+        (self.hints, self.standby_hints) = (alternatives, standbys);
     }
 
     /// Delays sending, exponentially longer while no certificate arrives.
@@ -111,11 +149,52 @@ impl Router {
         }
     }
 
-    /// Returns the home validator, a hinted one or a random one, and one that is avoided only if
-    /// all are.
-    pub fn choose_validator(&mut self, now: Duration) -> ValidatorIndex {
-        let hints = std::mem::take(&mut self.hints);
+    /// Returns the home validator, a hinted one, the standby or a random one, and one that is avoided
+    /// only if all are. `lacks_quorum` holds for those that have refused on a stream that is still open.
+    pub fn choose_validator(
+        &mut self,
+        lacks_quorum: impl Fn(ValidatorIndex) -> bool,
+        now: Duration,
+    ) -> ValidatorIndex {
+        let (mut hints, standby) = (std::mem::take(&mut self.hints), self.standby);
+        if now < self.next_connection_at
+            && let Some(connected) =
+                self.choose_eligible(|it| lacks_quorum(it) || Some(it) == standby, &[], now)
+        {
+            return connected;
+        }
+        if let Some(since) = self.quorum_missing_since {
+            let interval = ((now - since) / 4).min(MAX_CONNECTION_INTERVAL);
+            self.next_connection_at = now + add_jitter(interval, &mut self.rng);
+        }
+        if hints.is_empty() {
+            hints.extend(standby);
+        }
         self.choose_eligible(|_| true, &hints, now).expect("every validator is eligible")
+    }
+
+    /// Returns the last standby if that still qualifies, or else a hinted or a random one.
+    pub fn choose_standby(
+        &mut self,
+        current: ValidatorIndex,
+        unavailable: &[ValidatorIndex],
+        now: Duration,
+    ) -> Option<ValidatorIndex> {
+        let (home, hints) = (self.home, self.standby_hints.clone());
+        let is_eligible = |it| it != home && it != current && !unavailable.contains(&it);
+        let standby = self.standby.filter(|&it| is_eligible(it));
+        standby.or_else(|| self.choose_eligible(is_eligible, &hints, now))
+    }
+
+    /// Returns the standby, or else another validator outside the home validator's region.
+    pub fn find_remote_target(
+        &self,
+        is_eligible: impl Fn(ValidatorIndex) -> bool,
+        now: Duration,
+    ) -> Option<ValidatorIndex> {
+        let hints = self.standby_hints.iter().copied();
+        let hints = hints.filter(|&it| it.0 < self.validator_count && !self.is_avoided(it, now));
+        self.standby.into_iter().chain(hints).find(|&it| is_eligible(it))
     }
 
     /// Chooses likewise among those that are eligible. Only the first target follows the hints.
@@ -146,7 +225,9 @@ impl Router {
         now: Duration,
     ) -> Option<ValidatorIndex> {
         let eligible = (0..self.validator_count).map(ValidatorIndex).filter(|&it| is_eligible(it));
-        let usable: Vec<_> = eligible.clone().filter(|&it| !self.is_avoided(it, now)).collect();
+        let is_usable =
+            |it| !self.is_avoided(it, now) && (it != self.home || self.is_home_available(now));
+        let usable: Vec<_> = eligible.clone().filter(|&it| is_usable(it)).collect();
         let (usable, rng) = (usable.iter().copied(), &mut self.rng);
         (usable.clone().find(|&validator| validator == self.home))
             .or_else(|| usable.clone().filter(|validator| hints.contains(validator)).choose(rng))

@@ -1,8 +1,8 @@
 //! F2: the detection of a silent validator.
 //!
 //! An unanswered ping does not distinguish a stopped validator from a busy cluster or a busy client.
-//! So a *probe* pings another validator, and the client moves only once its first ping has waited twice
-//! as long as that one took to answer. By then its connection is open.
+//! So a *probe* pings two other validators, and the client moves only once its first ping has waited twice
+//! as long as the faster one took to answer. By then its connection is open.
 
 use std::time::Duration;
 
@@ -108,7 +108,7 @@ impl<T: PendingRequest> Submitter<T> {
                 Some(successor) => {
                     return self.leave_silent_validator(probe.suspect, successor, now);
                 }
-                None => self.add_target(&mut probe, now),
+                None => self.add_targets(&mut probe, now),
             }
             probe.deadline =
                 now + compute_retry_interval(timeout * 2 / 3, (now - probe.suspect_ping_at) / 2);
@@ -116,19 +116,25 @@ impl<T: PendingRequest> Submitter<T> {
         self.probe = Some(probe);
     }
 
-    fn add_target(&mut self, probe: &mut Probe, now: Duration) {
+    /// Adds a validator nearby or a random one, and one outside the region, which may have failed whole.
+    fn add_targets(&mut self, probe: &mut Probe, now: Duration) {
         let is_eligible = |it| it != probe.suspect && !probe.uses_validator(it);
+        let remote = self.router.find_remote_target(is_eligible, now);
+        let is_eligible = |it| is_eligible(it) && Some(it) != remote;
         let connected = self
             .streams
-            .keys()
-            .copied()
-            .find(|&it| is_eligible(it) && !self.router.is_avoided(it, now));
+            .iter()
+            .find(|&(&it, stream)| {
+                is_eligible(it) && (stream.lacks_quorum || !self.router.is_avoided(it, now))
+            })
+            .map(|(&validator, _)| validator);
         let is_first = probe.targets.is_empty();
-        let Some(target) =
-            connected.or_else(|| self.router.choose_probe_target(is_eligible, is_first, now))
-        else {
-            return;
-        };
+        let other =
+            connected.or_else(|| self.router.choose_probe_target(is_eligible, is_first, now));
+        other.into_iter().chain(remote).for_each(|target| self.add_target(probe, target, now));
+    }
+
+    fn add_target(&mut self, probe: &mut Probe, target: ValidatorIndex, now: Duration) {
         if probe.targets.len() == MAX_TARGET_COUNT {
             probe.targets.remove(0);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::TokenBucket;
+use kiravale_types::{TokenBucket, ValidatorIndex};
 
 use crate::{Credit, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT};
 
@@ -28,6 +28,10 @@ pub(super) struct Stream {
     pub used_at: Duration,
     /// When it last delivered the certificate of a request that was not hedged.
     pub certified_at: Duration,
+    /// From the last [`crate::PeerReport`].
+    pub unavailable_peers: Vec<ValidatorIndex>,
+    /// Whether its last refusal was for a missing quorum, and no fault has followed.
+    pub lacks_quorum: bool,
     state: State,
     sent_bytes: u64,
     opened_at: Duration,
@@ -72,6 +76,8 @@ impl Stream {
             opened_at: now,
             used_at: now,
             certified_at: Duration::ZERO,
+            unavailable_peers: Vec::new(),
+            lacks_quorum: false,
             has_replied: false,
             round_trip: Duration::ZERO,
             silence: None,

@@ -11,8 +11,12 @@ use crate::model::{Behavior, Model, Request, create_submitter};
 
 const LANE_RATE: u64 = 20_000_000;
 const HOME: ValidatorIndex = ValidatorIndex(0);
-const CREDIT: Credit =
-    Credit { limit_bytes: 1 << 20, is_congested: false, alternatives: Vec::new() };
+const CREDIT: Credit = Credit {
+    limit_bytes: 1 << 20,
+    is_congested: false,
+    alternatives: Vec::new(),
+    peer_report: None,
+};
 
 /// Returns a submitter that has sent one request at time 0, and its tag.
 fn send_first_request() -> (Submitter<Request>, u64) {

@@ -5,3 +5,4 @@ mod credit;
 mod failover;
 mod model;
 mod set_change;
+mod standby;

@@ -1,15 +1,18 @@
 //! Real submitters and admission, over lanes with a fixed rate and commit delay.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, Admission, ClientMessage, Credit, Lane, PendingRequest, Reply, Source, StatusReport,
-    StreamId, Submitter, SubmitterConfig,
+    Action, Admission, ClientMessage, Credit, Lane, PeerReporter, PendingRequest, Reply, Source,
+    StatusReport, StreamId, Submitter, SubmitterConfig,
 };
 use kiravale_types::MemberId;
-use kiravale_types::status::Status;
+use kiravale_types::status::{PeerStatus, Status};
 use kiravale_types::{Timestamp, TokenBucket, ValidatorIndex};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
 
 const STEP: Duration = Duration::from_millis(10);
 const COMMIT_DELAY: Duration = Duration::from_millis(300);
@@ -25,7 +28,12 @@ pub struct Model {
     pub is_overloaded: bool,
     /// What admission is told about the rate of a lane.
     pub granted_rate_bytes_s: u64,
+    /// Without those to a client's standby.
     pub status_query_count: usize,
+    pub standby_query_count: usize,
+    /// If set, credits hold hints, in which validators with close indexes are near each other.
+    pub reported_unavailable: Option<Range<u16>>,
+    rng: Xoshiro256PlusPlus,
     /// If set, all streams share a link of this rate evenly.
     pub uplink_bytes_s: Option<u64>,
     /// For each stream, the messages that wait for that link.
@@ -68,6 +76,7 @@ struct Client {
     member: ValidatorIndex,
     submitter: Submitter<Request>,
     streams: BTreeMap<ValidatorIndex, StreamId>,
+    peer_reporters: BTreeMap<ValidatorIndex, PeerReporter>,
     poll_at: Option<Duration>,
 }
 
@@ -138,6 +147,7 @@ impl Model {
             member: ValidatorIndex(home),
             submitter: create_submitter(home, validator_count, seed),
             streams: BTreeMap::new(),
+            peer_reporters: BTreeMap::new(),
             poll_at: None,
         });
         Self {
@@ -149,6 +159,9 @@ impl Model {
             is_overloaded: false,
             granted_rate_bytes_s: lane_rate_bytes_s,
             status_query_count: 0,
+            standby_query_count: 0,
+            reported_unavailable: None,
+            rng: Xoshiro256PlusPlus::seed_from_u64(0),
             uplink_bytes_s: None,
             send_buffers: Vec::new(),
             clients: clients.collect(),
@@ -307,6 +320,7 @@ impl Model {
             Action::OpenStream(validator) => {
                 let admission = &mut self.validators[validator.as_usize()].admission;
                 let stream = admission.open_stream(MemberId(client.member.0), index);
+                client.peer_reporters.remove(&validator);
                 assert_eq!(client.streams.insert(validator, stream), None);
             }
             Action::CloseStream(validator) => {
@@ -338,7 +352,9 @@ impl Model {
                 }
             }
             Action::QueryStatus(validator) => {
-                self.status_query_count += 1;
+                let is_standby = client.submitter.get_standby() == Some(validator);
+                self.status_query_count += usize::from(!is_standby);
+                self.standby_query_count += usize::from(is_standby);
                 self.send_message(index, validator, Message::StatusQuery);
             }
             Action::QueryOutcome { .. } => panic!("no request expires"),
@@ -390,8 +406,19 @@ impl Model {
         if validator.behavior == Behavior::WithholdCredit {
             credit = credit.map(|it| Credit { limit_bytes: 0, is_congested: true, ..it });
         }
-        if validator.behavior != Behavior::Silent {
-            self.send_message(client, index, Message::Validator(stream, credit, reply));
+        if validator.behavior == Behavior::Silent {
+            return;
         }
+        if let (Some(credit), Some(unavailable)) = (&mut credit, &self.reported_unavailable) {
+            let peers = (0..self.validators.len() as u16).map(|peer| PeerStatus {
+                is_alive: !unavailable.contains(&peer),
+                round_trip: Some(STEP * peer.abs_diff(index.0).into()),
+                ..PeerStatus::default()
+            });
+            let status = Status { peers: peers.collect(), ..Status::default() };
+            let reporter = self.clients[client].peer_reporters.entry(index).or_default();
+            reporter.add_hints(credit, &status, || index, &mut self.rng);
+        }
+        self.send_message(client, index, Message::Validator(stream, credit, reply));
     }
 }

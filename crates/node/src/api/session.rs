@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 pub(super) use kiravale_flow::RefusalCause;
-use kiravale_flow::{Credit, Demand, MAX_STREAM_REQUEST_COUNT, Source, choose_alternatives};
+use kiravale_flow::{
+    Credit, Demand, MAX_STREAM_REQUEST_COUNT, PeerReporter, Source, choose_alternatives,
+};
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::{
@@ -34,7 +36,7 @@ pub(super) struct Session {
     caller: Caller,
     /// `None` if the caller belongs to no member.
     source: Option<Source>,
-    is_credit_sent: bool,
+    peer_reporter: PeerReporter,
     charged_call: Weak<Call>,
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
@@ -165,7 +167,7 @@ impl Session {
             handlers,
             caller,
             source,
-            is_credit_sent: false,
+            peer_reporter: PeerReporter::default(),
             charged_call: Weak::new(),
             sender,
             receiver,
@@ -198,9 +200,10 @@ impl Session {
     pub fn take_credit(&mut self) -> Option<Credit> {
         let Some(Source::Stream(stream)) = self.source else { return None };
         let mut credit = self.handlers.flow_control.take_credit(stream)?;
-        if !std::mem::replace(&mut self.is_credit_sent, true) {
-            credit.alternatives = self.choose_alternatives();
-        }
+        let context = &self.handlers.context;
+        let get_own_index = || context.get_membership().find_own_index().unwrap_or_default();
+        let status = context.core.get_status();
+        self.peer_reporter.add_hints(&mut credit, &status, get_own_index, &mut rand::rng());
         Some(credit)
     }
 

@@ -285,8 +285,9 @@ impl Process {
         }
         let mut credit =
             stream.credit_id.get().and_then(|(_, id)| self.api.admission.take_credit(id));
-        if let Some(credit) = credit.as_mut().filter(|_| !stream.has_responded.replace(true)) {
-            credit.alternatives = self.choose_alternatives(env);
+        if let Some(credit) = &mut credit {
+            let (status, rng) = (&self.core.status, &mut env.scheduler.rng);
+            stream.peer_reporter.borrow_mut().add_hints(credit, status, || self.id.validator, rng);
         }
         let (kind, byte_count) = match outcome {
             Some((_, Reply::Recorded))

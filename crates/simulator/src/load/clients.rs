@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, ClientMessage, PendingRequest, StatusReport, StreamId, Submitter, SubmitterConfig,
+    Action, ClientMessage, PeerReporter, PendingRequest, StatusReport, StreamId, Submitter,
+    SubmitterConfig,
 };
 use kiravale_types::{Timestamp, ValidatorIndex};
 use rand::RngExt;
@@ -38,14 +39,14 @@ pub(super) struct Stream {
     pub(super) member: ValidatorIndex,
     /// Present once that process has given it credit.
     pub(super) credit_id: Cell<Option<(ProcessId, StreamId)>>,
-    pub(super) has_responded: Cell<bool>,
+    pub(super) peer_reporter: RefCell<PeerReporter>,
     /// The height of the last head that it carried.
     pub(super) sent_height: Cell<usize>,
     pub(super) validator: ValidatorIndex,
     /// What is queued for a closed stream is discarded.
     pub(super) is_closed: Cell<bool>,
-    /// Whether the validator has yet to pay for a handshake. A client keeps only the connection to
-    /// its member's validator between streams.
+    /// Whether the validator has yet to pay for a handshake. A client keeps only the connections to
+    /// its member's validator and its standby between streams.
     pub(super) needs_handshake: Cell<bool>,
     /// What has reached the validator and waits for its API thread.
     pub(super) unread: RefCell<VecDeque<Upload>>,
@@ -248,18 +249,19 @@ impl Client {
     }
 
     fn open_stream(&self, validator: ValidatorIndex, env: &Environment) -> Rc<Stream> {
+        let is_standby = self.submitter.get_standby() == Some(validator);
+        let delay_count = if is_standby { 0 } else { HANDSHAKE_DELAY_COUNT };
         Rc::new(Stream {
             client: self.id,
             member: self.home,
             credit_id: Cell::new(None),
-            has_responded: Cell::new(false),
+            peer_reporter: RefCell::default(),
             sent_height: Cell::new(0),
             validator,
             is_closed: Cell::new(false),
-            needs_handshake: Cell::new(validator != self.home),
+            needs_handshake: Cell::new(validator != self.home && !is_standby),
             unread: RefCell::default(),
-            connected_at: env.get_now()
-                + HANDSHAKE_DELAY_COUNT * env.get_client_delay(self.id, validator),
+            connected_at: env.get_now() + delay_count * env.get_client_delay(self.id, validator),
         })
     }
 }

@@ -138,9 +138,13 @@ impl ResponseEncoder {
 }
 
 pub(super) fn encode_credit(credit: Credit) -> v1::Credit {
-    let Credit { limit_bytes, is_congested, alternatives } = credit;
+    let Credit { limit_bytes, is_congested, alternatives, peer_report } = credit;
     let alternatives = alternatives.iter().map(|index| index.0.into()).collect();
-    v1::Credit { limit_bytes, is_congested, alternatives }
+    let peer_report = peer_report.map(|report| v1::PeerReport {
+        standbys: report.standbys.iter().map(|index| index.0.into()).collect(),
+        unavailable: report.unavailable.iter().map(|index| index.0.into()).collect(),
+    });
+    v1::Credit { limit_bytes, is_congested, alternatives, peer_report }
 }
 
 fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {
