@@ -106,6 +106,7 @@ impl Client {
             config,
             submission_log: Default::default(),
             dialer: Default::default(),
+            last_failure: Default::default(),
         });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home.clone())));
         Ok(Self::start_submitter(reader.clone(), Chains::new(reader), home))
@@ -332,6 +333,12 @@ impl Client {
     /// Returns a client that calls only `validator`, and does not retry.
     pub fn select_validator(&self, validator: ValidatorIndex) -> ValidatorClient {
         self.0.reader.pool.select_validator(validator)
+    }
+
+    /// Returns the latest error that a submission or a read has retried within the last 5 s. Report it
+    /// with a timeout. It is one validator's claim, and proves nothing about an outcome.
+    pub fn get_last_failure(&self) -> Option<Error> {
+        self.get_identity().last_failure.get_error()
     }
 
     /// Returns the root of trust, with the newest validator set that any of its clients knows.

@@ -31,6 +31,7 @@ use tonic::body::Body;
 
 use crate::dialer::Dialer;
 use crate::false_reads::SubmissionLog;
+use crate::last_failure::LastFailure;
 use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
 use crate::tasks::run_in_task;
 use crate::{ClientConfig, Connector, Consortium, Error, Replica, Signer, Transport};
@@ -58,6 +59,7 @@ pub(crate) struct Identity {
     pub config: ClientConfig,
     pub submission_log: SubmissionLog,
     pub dialer: Dialer<ServerStream>,
+    pub last_failure: LastFailure,
 }
 
 /// The socket closes once this and every call on it are dropped.

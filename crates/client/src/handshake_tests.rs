@@ -81,6 +81,15 @@ async fn an_unknown_server_key_starts_a_set_query_before_the_first_probe() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_queries_a_server_with_an_unknown_key_while_another_hangs() {
+    let (fixture, mut delays) = (TestConsortium::new(4, 2), [Duration::ZERO; 4]);
+    delays[3] = Duration::MAX;
+    let (client, completed) = create_client(&fixture, &fixture.client_keys[1], delays);
+    let _read = tokio::spawn(async move { client.get_head().await });
+    timeout(Duration::from_secs(1), completed.notified()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_read_queries_distant_servers_with_unknown_keys_for_their_set() {
     let (fixture, delay) = (TestConsortium::new(4, 2), Duration::from_secs(3));
     let (client, completed) = create_client(&fixture, &fixture.client_keys[1], [delay; 4]);

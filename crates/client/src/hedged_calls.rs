@@ -8,12 +8,16 @@ use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use kiravale_types::ValidatorIndex;
 use tokio::time::{Instant, timeout};
 
-use crate::ValidatorClient;
 use crate::progress::Progress;
+use crate::read_retries::run_set_query;
 use crate::validator_client::ConnectionPool;
+use crate::{Error, ValidatorClient};
 
 /// A transfer is hedged once in this many intervals of `response_timeout`, first after half as many.
 const TRANSFER_HEDGE_INTERVAL_COUNT: u32 = 8;
@@ -25,6 +29,8 @@ pub(crate) struct HedgedCalls<'a, R, F> {
     /// The validators that have neither a call nor a result.
     queue: VecDeque<ValidatorIndex>,
     calls: Vec<Call<F>>,
+    /// To servers with unknown keys. A later set ends the read, which then waits for no silent validator.
+    set_queries: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
     started_at: Instant,
     /// The time after which silent calls are hedged. The default is `response_timeout`.
     pub interval: Duration,
@@ -41,7 +47,9 @@ struct Call<F> {
     silence_deadline: Option<Instant>,
 }
 
-impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
+impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
+    HedgedCalls<'a, R, F>
+{
     pub fn new(pool: &'a ConnectionPool, validators: Vec<ValidatorIndex>, read: R) -> Self {
         let (queue, started_at) = (validators.into(), Instant::now());
         Self {
@@ -49,6 +57,7 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
             read,
             queue,
             calls: Vec::new(),
+            set_queries: FuturesUnordered::new(),
             started_at,
             interval: pool.identity.config.response_timeout,
             interval_count: 0,
@@ -65,6 +74,7 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
         self.start_calls(needed_count.saturating_sub(self.calls.len()));
         while !self.calls.is_empty() {
             let next_result = poll_fn(|context| {
+                while let Poll::Ready(Some(_)) = self.set_queries.poll_next_unpin(context) {}
                 for index in 0..self.calls.len() {
                     let Call { future, progress, .. } = &mut self.calls[index];
                     if let Poll::Ready(result) =
@@ -77,7 +87,12 @@ impl<'a, R: Fn(ValidatorClient) -> F, F: Future> HedgedCalls<'a, R, F> {
                 Poll::Pending
             });
             match timeout(self.interval, next_result).await {
-                Ok(result) => return Some(result),
+                Ok((result, client)) => {
+                    if result.as_ref().is_err_and(Error::is_unknown_server_key) {
+                        self.set_queries.push(run_set_query(client.clone()).boxed());
+                    }
+                    return Some((result, client));
+                }
                 Err(_) => self.hedge_calls(needed_count),
             }
         }

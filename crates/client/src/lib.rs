@@ -34,6 +34,7 @@ mod governance;
 #[cfg(test)]
 mod handshake_tests;
 mod hedged_calls;
+mod last_failure;
 mod linearizable;
 mod members;
 mod ordering;

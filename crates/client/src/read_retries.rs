@@ -81,7 +81,7 @@ impl Reader {
             if result.as_ref().is_err_and(|error| !error.is_over_budget()) {
                 record_failed_attempt();
             }
-            match result {
+            match result.inspect_err(|error| identity.last_failure.record_error(error)) {
                 Err(error) if error.is_over_budget() => failed_at = None,
                 Err(error @ Error::Unavailable { .. }) => {
                     let elapsed = failed_at.get_or_insert_with(Instant::now).elapsed();

@@ -304,6 +304,9 @@ impl SubmissionTask {
             return;
         };
         let mut outcome = reply.verify_outcome(Some(request));
+        if let Err(error @ Error::Refused { .. }) = &outcome {
+            self.reader.pool.identity.last_failure.record_error(error);
+        }
         let reply = match &outcome {
             Ok(_) | Err(Error::Conflict(_)) => Reply::Recorded,
             &Err(Error::Refused { reason, retry_after, ref alternatives, .. }) => {
@@ -368,6 +371,7 @@ impl SubmissionTask {
     /// Fails every pending request once a quorum refuses the key: it is unknown or revoked.
     fn handle_failure(&mut self, validator: ValidatorIndex, error: &Error, now: Duration) {
         tracing::debug!(%error, "stream of submissions failed");
+        self.reader.pool.identity.last_failure.record_error(error);
         let committee = self.reader.pool.identity.consortium.get_committee();
         if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
             self.fail_all_jobs(error);

@@ -181,6 +181,10 @@ impl Client {
         Ok(self.get_state()?.client.get_failed_request_ids().iter().map(|it| it.0).collect())
     }
 
+    fn get_last_failure(&self) -> Option<String> {
+        Some(self.get_state().ok()?.client.get_last_failure()?.to_string())
+    }
+
     fn get_outcome(
         &self,
         request_id: [u8; 16],

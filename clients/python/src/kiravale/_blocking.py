@@ -53,7 +53,9 @@ def run_operation(session: Session, operation: Operation[T], deadline: float) ->
                     raise session.decode_error(value)
                 operation.handle_progress(value)
             if time.monotonic() >= deadline:
-                raise TimeoutError("the call has no result within timeout_s")
+                failure = session.native.get_last_failure()
+                cause = f" (last failure: {failure})" if failure else ""
+                raise TimeoutError(f"the call has no result within timeout_s{cause}")
     finally:
         call.cancel()
         # The traceback of a stored exception would keep the descriptor open.

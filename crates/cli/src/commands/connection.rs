@@ -168,7 +168,9 @@ impl Connection {
     pub fn build_timeout_error(&self) -> anyhow::Error {
         let target = self.validator.map(|it| format!(", with validator {it} as the first to call"));
         let target = target.unwrap_or_default();
-        anyhow!("timeout after {:?}{target}; `kiravale status` shows the validators", self.timeout)
+        let cause = self.client.get_last_failure().map(|it| format!(" (last failure: {it})"));
+        let (timeout, cause) = (self.timeout, cause.unwrap_or_default());
+        anyhow!("timeout after {timeout:?}{target}; `kiravale status` shows the validators{cause}")
     }
 
     /// Waits for `response` until the timeout or a stop signal.

@@ -93,12 +93,6 @@ impl Hedges {
             || self.suspicion.as_ref().is_some_and(|(it, _)| it.successor == validator)
     }
 
-    /// Ends the hedges of a validator whose requests are resent anyway.
-    pub fn remove_suspect(&mut self, validator: ValidatorIndex) {
-        self.running.retain(|hedge| hedge.suspect != validator);
-        self.suspicion.take_if(|(it, _)| it.suspect == validator);
-    }
-
     pub fn record_status(&mut self, validator: ValidatorIndex, report: Option<StatusReport>) {
         if let Some((_, Stage::Survey(survey))) = &mut self.suspicion {
             survey.record_report(validator, report);
@@ -243,7 +237,8 @@ impl<T: PendingRequest> Submitter<T> {
         if failed_count > 0 && is_new {
             (self.next_check_at, self.hedges.last_started_at) = (Some(now), Duration::ZERO);
         }
-        self.hedges.remove_suspect(validator);
+        self.hedges.running.retain(|hedge| hedge.suspect != validator);
+        self.hedges.suspicion.take_if(|(it, _)| it.suspect == validator);
         self.streams.entry(validator).and_modify(|stream| stream.lacks_quorum = false);
         self.router.record_fault(validator, now);
     }

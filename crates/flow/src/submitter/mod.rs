@@ -5,8 +5,8 @@
 //! | A certificate or conflict verifies | The request is complete. |
 //! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
 //! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
-//! | Refusal for a missing quorum | All of that validator's requests are resent. New connections back off. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
+//! | Refusals for a missing quorum | New connections back off. The admitted requests follow once another validator certifies one. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
 //! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
 //! | Silence | A ping, and perhaps a change of validator: see `silence`. |
@@ -216,8 +216,6 @@ impl<T: PendingRequest> Submitter<T> {
                     let lacks_quorum = cause == RefusalCause::NoQuorum;
                     self.open_stream(validator, now).lacks_quorum = lacks_quorum;
                     if lacks_quorum {
-                        self.queue.requeue_validator(validator);
-                        self.hedges.remove_suspect(validator);
                         self.router.record_missing_quorum(now);
                     }
                     self.leave_current_validator(now);
@@ -361,6 +359,14 @@ impl<T: PendingRequest> Submitter<T> {
         }
         if !self.hedges.record_certificate(sequence, is_timely, now) {
             self.streams.entry(validator).and_modify(|stream| stream.certified_at = now);
+        }
+        if self.router.is_quorum_missing() {
+            // The ledger works, so the other validators that lack a quorum are cut off.
+            for (&other, stream) in &mut self.streams {
+                if std::mem::take(&mut stream.lacks_quorum) && other != validator {
+                    self.queue.requeue_validator(other);
+                }
+            }
         }
         self.router.record_certificate();
         self.schedule_standby_check(now);

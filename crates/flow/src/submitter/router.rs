@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{ValidatorIndex, ValidatorSet};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -45,6 +45,8 @@ pub(super) struct Router {
     /// The time of the first refusal for a missing quorum since the last certificate.
     quorum_missing_since: Option<Duration>,
     next_connection_at: Duration,
+    /// Those that new connections have tried since. So f + 1 connections leave any minority.
+    tried_validators: ValidatorSet,
     /// The last validator that has refused a request, and so was running.
     last_refuser: Option<ValidatorIndex>,
     changed_at: Option<Duration>,
@@ -65,6 +67,7 @@ impl Router {
             home_available_at: Some(Duration::ZERO),
             quorum_missing_since: None,
             next_connection_at: Duration::ZERO,
+            tried_validators: ValidatorSet::default(),
             last_refuser: None,
             changed_at: None,
             pause: Backoff::default(),
@@ -98,9 +101,11 @@ impl Router {
         }
     }
 
-    /// The alternatives of such a refusal are on the refuser's side of a partition.
+    pub fn is_quorum_missing(&self) -> bool {
+        self.quorum_missing_since.is_some()
+    }
+
     pub fn record_missing_quorum(&mut self, now: Duration) {
-        self.hints.clear();
         self.quorum_missing_since.get_or_insert(now);
     }
 
@@ -145,6 +150,14 @@ impl Router {
     pub fn start_backoff(&mut self, now: Duration) {
         if self.changed_at.replace(now).is_some_and(|time| now <= time + CHANGE_INTERVAL) {
             self.hints.clear();
+            // Up to f validators that lack a quorum may be the minority of a partition.
+            let weak_quorum = usize::from(self.validator_count).div_ceil(3);
+            if self.is_quorum_missing()
+                && self.tried_validators.len() < weak_quorum
+                && self.next_connection_at <= now + *CHANGE_PAUSE.end()
+            {
+                self.pause.reset_duration();
+            }
             self.pause.extend_period(CHANGE_PAUSE, now, &mut self.rng);
         }
     }
@@ -170,7 +183,16 @@ impl Router {
         if hints.is_empty() {
             hints.extend(standby);
         }
-        self.choose_eligible(|_| true, &hints, now).expect("every validator is eligible")
+        if !self.is_quorum_missing()
+            || self.tried_validators.len() == usize::from(self.validator_count)
+        {
+            self.tried_validators = ValidatorSet::default();
+        }
+        let tried = self.tried_validators;
+        let validator = self.choose_eligible(|it| !tried.contains(it), &hints, now);
+        let validator = validator.expect("one validator is untried");
+        self.tried_validators.insert(validator);
+        validator
     }
 
     /// Returns the last standby if that still qualifies, or else a hinted or a random one.

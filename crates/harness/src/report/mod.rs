@@ -1,5 +1,6 @@
 //! The report of a run. `docs/benchmarks.md` defines every key. Times are relative to time 0.
 
+mod goodput;
 mod resources;
 mod statistics;
 mod summary;
@@ -14,6 +15,7 @@ use kiravale_types::status::Blocker;
 use kiravale_types::{Epoch, ValidatorIndex};
 use serde::{Deserialize, Serialize};
 
+pub use goodput::GoodputWindow;
 pub use resources::{Hardware, ResourceSample, ResourceSampler, ResourceSeries, read_cpu_time};
 pub(crate) use statistics::select_quantiles;
 pub use statistics::{RequestSample, RequestStatistics};
@@ -70,6 +72,9 @@ pub struct IntervalReport {
     pub duration_s: f64,
     pub offered_tx_s: f64,
     pub goodput_tx_s: f64,
+    /// Of the windows that end in this phase. `None` in the timeline.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_goodput_window: Option<GoodputWindow>,
     /// `None` if the latency is infinite or the interval has no request.
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
@@ -203,6 +208,7 @@ impl IntervalReport {
             Self {
                 sites: topology.sites.iter().enumerate().map(summarize_site).collect(),
                 members: topology.iter_validators().map(summarize_member).collect(),
+                min_goodput_window: GoodputWindow::find_minimum(requests, start, end),
                 ..Self::summarize(start, end, requests, resources)
             }
         };
@@ -243,6 +249,7 @@ impl IntervalReport {
             generator_cpu_cores: usage.generator_cpu_s / duration_s,
             max_validator_rss_mb: usage.max_validator_rss_bytes as f64 / 1e6,
             max_validator_file_descriptor_count: usage.max_validator_file_descriptor_count,
+            min_goodput_window: None,
             sites: Vec::new(),
             members: Vec::new(),
         }

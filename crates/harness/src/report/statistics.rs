@@ -116,7 +116,7 @@ impl RequestStatistics {
         ScheduleLag { p50_ms, p99_ms, max_ms }
     }
 
-    fn find_scheduled(&self, interval: Range<Duration>) -> &[RequestSample] {
+    pub(super) fn find_scheduled(&self, interval: Range<Duration>) -> &[RequestSample] {
         let count_before = |end| self.samples.partition_point(|sample| sample.scheduled_at < end);
         &self.samples[count_before(interval.start)..count_before(interval.end)]
     }

@@ -61,7 +61,9 @@ impl Display for IntervalReport {
             self.validator_cpu_cores,
             self.generator_cpu_cores,
             self.max_validator_rss_mb,
-        )
+        )?;
+        let window = self.min_goodput_window;
+        window.map_or(Ok(()), |window| write!(formatter, ", lowest 5 s {window}"))
     }
 }
 

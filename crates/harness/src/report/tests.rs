@@ -137,3 +137,13 @@ fn samples_a_live_process() {
     assert!(sample.validator_cpu_s > 0.0 && sample.generator_cpu_s >= sample.validator_cpu_s);
     assert!(sample.max_validator_rss_bytes > 0 && sample.max_validator_file_descriptor_count >= 3);
 }
+
+#[test]
+fn each_phase_has_its_window_of_the_lowest_goodput() {
+    let get_latency_ms = |time_ms| if (6000..8000).contains(&time_ms) { 8000 - time_ms } else { 0 };
+    let samples =
+        (0..10_000).map(|time_ms| build_sample(time_ms, 0, Some(get_latency_ms(time_ms))));
+    let phase = &summarize_phases(samples.collect(), &ResourceSeries::default())[0];
+    let expected = GoodputWindow { start_s: 3.0, offered_tx_s: 1000.0, goodput_tx_s: 600.0 };
+    assert_eq!((phase.goodput_tx_s, phase.min_goodput_window), (1000.0, Some(expected)));
+}

@@ -13,6 +13,7 @@ use kiravale_client::{Client, EntryRange, Error, ValidatorClient};
 use kiravale_types::{Digest, Position, ValidatorIndex};
 use tokio::sync::Semaphore;
 
+use super::budget_waits::BudgetWaits;
 use super::evidence_files::EvidenceArguments;
 use super::find_member_index;
 use crate::commands::connection::{Connection, ConnectionArguments};
@@ -23,8 +24,6 @@ use crate::signals::StopSignals;
 /// A validator that refuses a range gets this many attempts, because it may be repairing it.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A refusal by the read budget is no failure until it has lasted this long, as a faulty validator's may.
-const BUDGET_TIMEOUT: Duration = Duration::from_secs(300);
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Concurrent reads from validators that have failed. On a slow link, reads from all of them at once
 /// can each fall below the rate that extends a timeout.
@@ -57,6 +56,7 @@ struct MemberReader<'a> {
     /// Once set, each read holds one of `limited_read_permits`.
     has_failed: AtomicBool,
     limited_read_permits: &'a Semaphore,
+    budget_waits: &'a BudgetWaits,
 }
 
 /// How far one validator serves certified history, and why not further.
@@ -133,10 +133,20 @@ async fn scan_newest_set(
         let validators = committee.iter_validators();
         let validators =
             validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
+        let fault_limit = connection.validator.map_or(committee.get_fault_limit(), |_| 0);
+        let budget_waits = &BudgetWaits::new(fault_limit, connection.timeout);
         let create_reader = |validator: ValidatorIndex| {
             let member = &committee.get_validators()[validator.as_usize()].name;
             let (connection, has_failed) = Default::default();
-            MemberReader { client, member, validator, connection, has_failed, limited_read_permits }
+            MemberReader {
+                client,
+                member,
+                validator,
+                connection,
+                has_failed,
+                limited_read_permits,
+                budget_waits,
+            }
         };
         let validators: Vec<_> = validators.map(create_reader).collect();
         let heads = join_all(validators.iter().map(|it| it.read_range(0, 0))).await;
@@ -283,13 +293,14 @@ impl MemberReader<'_> {
             true => self.limited_read_permits.acquire().await.ok(),
             false => None,
         };
-        let budget_deadline = Instant::now() + BUDGET_TIMEOUT;
+        let started_at = Instant::now();
         loop {
             let index = self.find_index()?;
             let client = self.client.select_validator(index);
             *self.connection.lock().expect("no holder panics") = Some(client.clone());
             let result = client.read_range(Position(position), max_count).await;
-            if result.as_ref().is_err_and(Error::is_over_budget) && Instant::now() < budget_deadline
+            if result.as_ref().is_err_and(Error::is_over_budget)
+                && self.budget_waits.record_wait(self.validator, started_at.elapsed())
             {
                 tokio::time::sleep(BUDGET_RETRY_DELAY).await;
             } else if self.find_index()? == index {

@@ -1,5 +1,6 @@
 //! `kiravale audit`.
 
+mod budget_waits;
 mod compare;
 mod damage;
 mod evidence_files;

@@ -15,7 +15,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, duplex, s
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
-use super::cluster::{Cluster, build_config, wait_for, wait_until};
+use super::cluster::{Cluster, build_config, build_record, wait_for, wait_until};
+use crate::api::limits::MAX_KEY_CONNECTION_COUNT;
 
 /// Relays each connection in a task that ends when the client closes it.
 #[derive(Default)]
@@ -284,4 +285,33 @@ async fn concurrent_reads_may_together_outlast_the_call_timeout() {
     let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let validator = client.select_validator(ValidatorIndex(0));
     try_join_all((0..32).map(|_| validator.get_entry(Position(0)))).await.unwrap();
+}
+
+#[tokio::test]
+async fn client_that_exceeds_the_connection_limit_of_its_key_names_that_cause() {
+    let cluster = Cluster::start().await;
+    let clients: Vec<_> = (0..=4 * MAX_KEY_CONNECTION_COUNT)
+        .map(|_| cluster.create_client_without_timeout(0))
+        .collect();
+    for client in &clients[1..] {
+        cluster.submit_records(client, 1).await;
+    }
+    let _submission = clients[0].start_submission(build_record(0)).await.unwrap();
+    wait_until(|| clients[0].get_last_failure().is_some()).await;
+    let message = clients[0].get_last_failure().unwrap().to_string();
+    assert!(message.contains("already has 32 connections"), "{message}");
+}
+
+#[tokio::test]
+async fn active_client_keeps_one_standby_connection() {
+    let (cluster, gateway) = (Cluster::start().await, Arc::<Gateway>::default());
+    let response_timeout = Duration::from_secs(600);
+    let config = ClientConfig { connector: gateway.clone(), response_timeout, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    for _ in 0..40 {
+        cluster.submit_records(&client, 1).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let relays = gateway.relays.lock();
+    assert_eq!(Vec::from_iter(relays.iter().map(JoinHandle::is_finished)), [false, false]);
 }

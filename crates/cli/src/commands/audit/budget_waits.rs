@@ -1,0 +1,53 @@
+//! How long `audit compare` repeats a read that the read budget refuses.
+//!
+//! A faulty validator can refuse without cause. So a long wait counts only while f + 1 validators
+//! cause a comparable one.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use kiravale_types::ValidatorIndex;
+
+const MAX_WAIT: Duration = Duration::from_secs(300);
+const STRAGGLER_WAIT_FACTOR: u32 = 3;
+
+pub struct BudgetWaits {
+    /// The longest wait of one read at each validator.
+    durations: Mutex<BTreeMap<ValidatorIndex, Duration>>,
+    fault_limit: usize,
+    min_timeout: Duration,
+}
+
+impl BudgetWaits {
+    pub fn new(fault_limit: usize, min_timeout: Duration) -> Self {
+        Self { durations: Mutex::default(), fault_limit, min_timeout }
+    }
+
+    /// Records that `validator` has refused one read for `duration`, and returns whether to repeat it.
+    pub fn record_wait(&self, validator: ValidatorIndex, duration: Duration) -> bool {
+        let mut durations = self.durations.lock().expect("no holder panics");
+        let longest = durations.entry(validator).or_default();
+        *longest = duration.max(*longest);
+        let mut sorted: Vec<_> = durations.values().copied().collect();
+        sorted.sort_unstable();
+        let confirmed = sorted.into_iter().nth_back(self.fault_limit).unwrap_or_default();
+        duration < (STRAGGLER_WAIT_FACTOR * confirmed).min(MAX_WAIT).max(self.min_timeout)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_refusals_of_a_weak_quorum_extend_the_wait() {
+        let waits = BudgetWaits::new(1, Duration::from_secs(30));
+        let record_wait = |index, duration_s| {
+            waits.record_wait(ValidatorIndex(index), Duration::from_secs(duration_s))
+        };
+        assert!(record_wait(0, 29) && !record_wait(0, 30));
+        assert!(record_wait(1, 20) && record_wait(0, 59) && !record_wait(0, 60));
+        assert!(record_wait(1, 150) && record_wait(0, 299) && !record_wait(0, 300));
+    }
+}
