@@ -310,9 +310,15 @@ impl Batch {
         signatures: &mut SignatureBatch,
     ) -> bool {
         let ledger_id = committee.get_ledger_id();
+        let has_matching_payloads = self.data.packed_bytes.is_some();
         self.queue_owner_signature(committee, signatures)
-            && (self.get_requests().iter())
-                .all(|request| request.queue_verification(ledger_id, signatures).is_ok())
+            && self.get_requests().iter().all(|request| {
+                if has_matching_payloads && request.get_ledger_id() == *ledger_id {
+                    request.queue_signatures(signatures);
+                    return true;
+                }
+                request.queue_verification(ledger_id, signatures).is_ok()
+            })
     }
 
     fn has_member_id(&self) -> bool {

@@ -243,11 +243,6 @@ impl<T, S: Clone> Admission<T, S> {
         self.credits.values().map(MemberCredits::get_deadline).chain(deadlines).flatten().min()
     }
 
-    /// Returns the last demand that was declared.
-    pub fn get_demand_bytes_s(&self) -> u64 {
-        self.demand.get_declared_rate()
-    }
-
     /// Returns whether a request waits for room in the lane.
     pub fn has_queued_requests(&self) -> bool {
         self.queue.get_byte_count() > 0

@@ -25,10 +25,8 @@ const PENDING_TIMEOUT: Duration = Duration::from_secs(10);
 const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time between two searches for pending requests while catch-up runs.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
-/// Up to this demand and these bytes at once, the API thread verifies requests itself. That saves
-/// them the wait for a round of the pool, at several times the cost per signature.
-const MAX_INLINE_DEMAND_BYTES_S: u64 = 2_000_000;
-const MAX_INLINE_BYTES: usize = 16 << 10;
+/// The most requests of one verification job, so that several workers can share a backlog.
+const MAX_JOB_REQUEST_COUNT: usize = 256;
 
 /// The most requests of unknown authors that wait for a linearizable head.
 pub(super) const MAX_UNKNOWN_AUTHOR_COUNT: usize = 16_384;
@@ -72,8 +70,8 @@ impl Handlers {
         // After a failed look-up, the one that follows verification decides.
         let recorded = self.find_recorded(&request.get_key());
         // A revoked caller's stream stays open only for its pending submissions. The request may
-        // be valid, so it is not rejected.
-        if self.authority.check_access(caller).is_err() {
+        // be valid, so it is not rejected. The screening has checked the role of its author.
+        if request.get_client() != caller.key && self.authority.check_access(caller).is_err() {
             ticket.send_decision(Decision::Refused(RefusalCause::NotReady));
         } else if let Ok(Some((position, head))) = recorded {
             ticket.send_decision(Decision::RecordedUnverified {
@@ -108,13 +106,26 @@ impl Handlers {
         }
     }
 
-    /// Verifies the requests that have left the queue, and passes them to the lane in order. A copy
-    /// of a pending request is not verified again.
+    /// Verifies the requests that have left the queue, and passes them to the lane in order. `permits`
+    /// has one permit for each of their bytes.
     pub(super) fn verify_admitted(
         self: &Arc<Self>,
         mut admitted: Vec<(Request, Ticket)>,
+        mut permits: OwnedSemaphorePermit,
+    ) {
+        while admitted.len() > MAX_JOB_REQUEST_COUNT {
+            let job: Vec<_> = admitted.drain(..MAX_JOB_REQUEST_COUNT).collect();
+            let job_permits = permits.split(job.iter().map(|(it, _)| it.as_bytes().len()).sum());
+            self.start_verification(job, job_permits.expect("`permits` covers every request"));
+        }
+        self.start_verification(admitted, permits);
+    }
+
+    /// A copy of a pending request is not verified again.
+    fn start_verification(
+        self: &Arc<Self>,
+        mut admitted: Vec<(Request, Ticket)>,
         permits: OwnedSemaphorePermit,
-        demand_bytes_s: u64,
     ) {
         let (metrics, started_at) = (&self.context.core.metrics, Instant::now());
         let middle_index = admitted.len() / 2;
@@ -122,27 +133,19 @@ impl Handlers {
             ticket.is_traced = true;
             metrics.stages.record_stage(Stage::IngressQueue, started_at - ticket.arrived_at);
         }
+        let copy_flags = self.pending.find_copies(admitted.iter().map(|(request, _)| request));
         let mut unverified = Vec::with_capacity(admitted.len());
-        let check_copy = |(request, _): &(Request, Ticket)| {
-            let is_copy = self.pending.contains_copy(request);
+        for ((request, _), &is_copy) in admitted.iter().zip(&copy_flags) {
             unverified.extend((!is_copy).then(|| request.clone()));
-            let outcome = if is_copy {
-                AdmissionOutcome::PendingDuplicate
-            } else {
-                AdmissionOutcome::Verified
-            };
-            metrics.admission.count_outcome(outcome);
-            is_copy
-        };
-        let copy_flags: Vec<_> = admitted.iter().map(check_copy).collect();
-        let tokens = admitted.iter().map(|(_, ticket)| &ticket.order_token);
-        let is_inline = demand_bytes_s <= MAX_INLINE_DEMAND_BYTES_S
-            && permits.num_permits() <= MAX_INLINE_BYTES
-            && tokens.clone().all(|token| Arc::weak_count(token) == 0);
-        let tokens: Vec<_> = tokens.filter(|_| !is_inline).map(Arc::downgrade).collect();
+            metrics.admission.count_outcome(match is_copy {
+                true => AdmissionOutcome::PendingDuplicate,
+                false => AdmissionOutcome::Verified,
+            });
+        }
         let handlers = self.clone();
-        let handle_results = move |results: Vec<Result<(), RequestError>>| {
-            let (mut results, mut requests) = (results.into_iter(), Vec::new());
+        let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
+            let (mut results, mut requests) =
+                (results.into_iter(), Vec::with_capacity(admitted.len()));
             for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
                 match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
                     Ok(()) => requests.extend(handlers.register_request(request, ticket)),
@@ -154,14 +157,9 @@ impl Handlers {
             let core = &handlers.context.core;
             core.metrics.stages.record_stage(Stage::IngressVerification, started_at.elapsed());
             core.submit_requests(requests, permits);
-            drop(tokens);
         };
-        if is_inline {
-            let ledger_id = &self.context.ledger_id;
-            return handle_results(unverified.iter().map(|it| it.verify(ledger_id)).collect());
-        }
         // A full pool drops the callback, and with it the tickets, which then send refusals.
-        let _ = self.context.verification.verify_requests(unverified, |_, it| handle_results(it));
+        let _ = self.context.verification.verify_requests(unverified, handle_results);
     }
 
     /// Answers the requests that arrive by catch-up, and those that time out. It never returns.

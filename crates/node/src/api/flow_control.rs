@@ -1,4 +1,5 @@
-//! The driver of [`Admission`] (F1): one task moves queued requests to the lane as it has room.
+//! The driver of [`Admission`] (F1): a task on each connection thread moves queued requests to the
+//! lane as it has room, so that a request wakes no other thread on its way to verification.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,26 +19,39 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Handlers;
 use super::session::{Decision, Notice, NoticeSender, Ticket};
+use super::threads::{choose_thread_count, get_thread_index};
 use crate::common::metrics::AdmissionOutcome;
 
 const TRANSIT_PERMIT_COUNT: usize = MAX_TRANSIT_BYTES + MAX_REQUEST_BYTES;
+/// A shorter input delay changes no decision of [`Admission`].
+const MIN_REMEASURED_DELAY: Duration = Duration::from_millis(5);
 
 pub(super) struct FlowControl {
     admission: Mutex<Admission<(Request, Ticket), NoticeSender>>,
     clock_origin: Instant,
-    input_signal: Notify,
+    /// One for each connection thread.
+    input_signals: Vec<Notify>,
+    /// The last wait for each connection thread. It is locked for the whole of a poll, so requests
+    /// reach the verification pool in the order in which they left the queue.
+    input_delays: Mutex<Vec<Duration>>,
     /// One permit per byte that has left the queue, and that the core's status does not count yet.
     transit_permits: Arc<Semaphore>,
 }
 
 impl FlowControl {
     pub fn new(own_member: MemberId, member_count: usize) -> Self {
+        let thread_count = choose_thread_count();
         Self {
             admission: Mutex::new(Admission::new(own_member, member_count)),
             clock_origin: Instant::now(),
-            input_signal: Notify::new(),
+            input_signals: (0..thread_count).map(|_| Notify::new()).collect(),
+            input_delays: Mutex::new(vec![Duration::ZERO; thread_count]),
             transit_permits: Arc::new(Semaphore::new(TRANSIT_PERMIT_COUNT)),
         }
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.input_signals.len()
     }
 
     pub fn set_own_member(&self, member: MemberId) {
@@ -84,7 +98,7 @@ impl FlowControl {
         apply: impl FnOnce(&mut Admission<(Request, Ticket), NoticeSender>) -> R,
     ) -> R {
         let result = apply(&mut self.admission.lock());
-        self.input_signal.notify_one();
+        self.input_signals[get_thread_index()].notify_one();
         result
     }
 
@@ -94,19 +108,23 @@ impl FlowControl {
 }
 
 impl Handlers {
-    /// Only this task takes requests from the queue, which keeps their order. It never returns.
-    pub(super) async fn run_flow_control(self: &Arc<Self>) {
+    /// Runs on each connection thread. It never returns.
+    pub(super) async fn run_flow_control(self: Arc<Self>) {
         let flow = &self.flow_control;
+        let (input_signal, mut input_delay) =
+            (&flow.input_signals[get_thread_index()], Duration::ZERO);
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
-            let (deadline, has_queued_requests) = self.poll_admission();
+            let (deadline, has_queued_requests) = self.poll_admission(input_delay);
             let deadline = deadline.map(|deadline| flow.clock_origin + deadline);
             if let Some(deadline) = deadline.filter(|&it| it != timer.deadline()) {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
                 biased;
-                () = flow.input_signal.notified() => {}
+                () = input_signal.notified() => {}
+                // A delay counts until the next measurement, also if no input follows.
+                () = std::future::ready(()), if input_delay >= MIN_REMEASURED_DELAY => {}
                 () = self.context.core.wait_for_status(), if has_queued_requests => {}
                 () = &mut timer, if deadline.is_some() => {}
             }
@@ -115,14 +133,16 @@ impl Handlers {
             let yielded_at = Instant::now();
             yield_to_ready_tasks().await;
             // The next poll covers their input.
-            flow.input_signal.notified().now_or_never();
-            flow.admission.lock().set_input_delay(yielded_at.elapsed());
+            input_signal.notified().now_or_never();
+            input_delay = yielded_at.elapsed();
         }
     }
 
     /// Returns the next deadline, and whether requests wait for the lane.
-    fn poll_admission(self: &Arc<Self>) -> (Option<Duration>, bool) {
+    fn poll_admission(self: &Arc<Self>, input_delay: Duration) -> (Option<Duration>, bool) {
         let (flow, core) = (&self.flow_control, &self.context.core);
+        let mut input_delays = flow.input_delays.lock();
+        input_delays[get_thread_index()] = input_delay;
         let transit_bytes = TRANSIT_PERMIT_COUNT - flow.transit_permits.available_permits();
         let status = core.get_status();
         if let Some(cause) = find_failure(&status) {
@@ -131,20 +151,20 @@ impl Handlers {
         }
         let lane = Lane::from_status(&status, transit_bytes);
         let mut admission = flow.admission.lock();
+        admission.set_input_delay(input_delays.iter().copied().fold(input_delay, Duration::max));
         let output = admission.poll_output(lane, flow.read_clock());
         let next_poll = (admission.get_deadline(), admission.has_queued_requests());
-        let demand_bytes_s = admission.get_demand_bytes_s();
         drop(admission);
 
         if !output.admitted.is_empty() {
             let byte_count: usize = output.admitted.iter().map(|(it, _)| it.as_bytes().len()).sum();
             let permits = flow.transit_permits.clone().try_acquire_many_owned(byte_count as u32);
-            self.verify_admitted(
-                output.admitted,
-                permits.expect("`free_bytes` leaves room"),
-                demand_bytes_s,
-            );
+            self.verify_admitted(output.admitted, permits.expect("`free_bytes` leaves room"));
         }
+        if let Some(demand_bytes_s) = output.demand_bytes_s {
+            core.declare_demand(demand_bytes_s);
+        }
+        drop(input_delays);
         for (_, ticket) in output.refused {
             core.metrics.admission.count_outcome(AdmissionOutcome::QueueTimeout);
             ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
@@ -152,9 +172,6 @@ impl Handlers {
         for sender in output.notified_streams {
             // A session that has ended needs no credit.
             let _ = sender.send(Notice::CreditDue);
-        }
-        if let Some(demand_bytes_s) = output.demand_bytes_s {
-            core.declare_demand(demand_bytes_s);
         }
         next_poll
     }

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use http_body_util::BodyExt;
@@ -20,6 +20,8 @@ use kiravale_proto::CONNECTION_WINDOW_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+
+use super::threads::ConnectionExecutor;
 
 /// Clients assume 100 until they have the server's settings.
 const MAX_STREAM_COUNT: u32 = 128;
@@ -38,6 +40,7 @@ struct IncomingBody {
 /// notification of the second argument of `start_call` resets that call's stream.
 pub(super) async fn serve_http2<B, F>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    executor: ConnectionExecutor,
     windows: impl Stream<Item = u32>,
     start_call: impl Fn(Request<tonic::body::Body>, Arc<Notify>) -> F,
 ) -> Result<(), h2::Error>
@@ -66,7 +69,8 @@ where
                 let Some((request, responder)) = call else { return Poll::Ready(Ok(())) };
                 let cancellation = Arc::<Notify>::default();
                 let response = start_call(wrap_request(request), cancellation.clone());
-                tokio::spawn(send_response(response, responder, cancellation));
+                executor
+                    .spawn_task(send_response(response, responder, cancellation).map(drop).boxed());
             }
             // It fails until the client has acknowledged the previous settings.
             if next_window.take_if(|it| connection.set_initial_window_size(*it).is_ok()).is_none() {

@@ -39,7 +39,9 @@ use super::authentication::{AuthenticationError, Authenticator};
 use super::grpc::{build_retry_status, negotiates_credit};
 use super::http2::serve_http2;
 use super::limits::{Connection, ConnectionTable, LimitError};
+use super::movable_stream::MovableStream;
 use super::routing::Services;
+use super::threads::{ConnectionExecutor, ConnectionThreads};
 use crate::common::membership::OwnMembership;
 use crate::storage::data_directory::find_own_descriptor;
 
@@ -68,9 +70,10 @@ struct CallServer<L> {
 /// Serves `service`, the standard gRPC services and HTTP/JSON.
 pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     handlers: &Arc<Handlers>,
+    threads: &ConnectionThreads,
     service: impl Ledger,
     streams: impl Stream<Item = TcpStream>,
-    wrap_stream: impl Fn(TcpStream) -> S,
+    wrap_stream: impl Fn(MovableStream) -> S,
 ) {
     let mut membership = handlers.context.get_membership();
     let mut config = build_tls_config(&membership);
@@ -92,10 +95,13 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
             continue;
         };
         let registration = table.add_connection(address.ip());
-        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, wrap_stream(stream));
         let (config, limiter) = (config.clone(), limiter.clone());
         let (services, handlers) = (services.clone(), handlers.clone());
-        tasks.spawn(async move {
+        let stream = wrap_stream(MovableStream::new(stream));
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let executor = threads.create_executor();
+        let call_executor = executor.clone();
+        let task = async move {
             let connection = &registration.0;
             let authenticator =
                 Authenticator::new(handlers.clone(), connection.clone(), server_key);
@@ -109,6 +115,7 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
                         &handlers,
                         services,
                         authenticator,
+                        call_executor,
                     )
                     .await;
                 }
@@ -121,7 +128,8 @@ pub(super) async fn accept_connections<S: AsyncRead + AsyncWrite + Send + Unpin 
                 () = wait_for_key_retirement(&handlers, server_key) => {}
                 () = serve => {}
             }
-        });
+        };
+        tasks.spawn_on(executor.clone().run_task(Box::pin(task)), executor.get_runtime());
     }
 }
 
@@ -179,6 +187,7 @@ async fn serve_connection(
     handlers: &Handlers,
     services: Arc<Services<impl Ledger>>,
     authenticator: Authenticator,
+    executor: ConnectionExecutor,
 ) {
     let (exemption, is_exempt) = watch::channel(false);
     let permit = Mutex::new(Some(permit));
@@ -196,7 +205,7 @@ async fn serve_connection(
         let windows = watch_window(handlers.uploads.watch_throttling(), is_exempt);
         let start_call =
             |request, cancellation| server.clone().serve_call(request, Some(cancellation));
-        serve_http2(stream, windows, start_call).err_into().await
+        serve_http2(stream, executor, windows, start_call).err_into().await
     } else {
         let service = service_fn(|request: Request<Incoming>| {
             server.clone().serve_call(request.map(Body::new), None)

@@ -18,6 +18,7 @@ mod http;
 mod http2;
 mod limits;
 mod listener;
+mod movable_stream;
 mod pending;
 mod readiness;
 mod reads;
@@ -25,6 +26,7 @@ mod routing;
 mod session;
 #[cfg(test)]
 mod tests;
+mod threads;
 mod uploads;
 
 use std::num::NonZeroU32;
@@ -44,9 +46,11 @@ use tokio::task::JoinSet;
 use self::flow_control::FlowControl;
 use self::governance::Authority;
 pub(crate) use self::listener::accept_stream;
+use self::movable_stream::MovableStream;
 use self::pending::PendingTable;
 pub(crate) use self::readiness::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use self::reads::ReadResources;
+pub(crate) use self::threads::ConnectionThreads;
 use self::uploads::Uploads;
 use crate::common::clock::WallClock;
 use crate::common::config::ReadLimits;
@@ -139,16 +143,23 @@ impl Api {
         &self.0.context
     }
 
+    /// Starts the threads for [`Api::serve`].
+    pub(crate) fn start_threads(&self) -> std::io::Result<ConnectionThreads> {
+        ConnectionThreads::start(self.0.flow_control.get_thread_count())
+    }
+
     /// Serves clients, with `wrap_stream` applied to each socket below TLS. Dropping the future
     /// closes every connection.
-    pub async fn serve<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
+    pub(crate) async fn serve<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         self,
+        threads: ConnectionThreads,
         streams: impl Stream<Item = TcpStream>,
-        wrap_stream: impl Fn(TcpStream) -> S,
+        wrap_stream: impl Fn(MovableStream) -> S,
     ) {
         let service = grpc::GrpcService(self.0.clone());
-        let connections = listener::accept_connections(&self.0, service, streams, wrap_stream);
-        tokio::join!(connections, self.0.run_tasks());
+        let connections =
+            listener::accept_connections(&self.0, &threads, service, streams, wrap_stream);
+        tokio::join!(connections, self.0.run_tasks(&threads));
     }
 
     /// Makes the linearizable reads that renew the read lease and confirm absences, with `client`. It
@@ -263,12 +274,13 @@ impl Handlers {
     }
 
     /// Runs the work that belongs to no connection. It never returns.
-    async fn run_tasks(self: &Arc<Self>) {
-        // It wakes for most requests, so it does not share a task.
-        let (handlers, mut task) = (self.clone(), JoinSet::new());
-        task.spawn(async move { handlers.run_flow_control().await });
+    async fn run_tasks(self: &Arc<Self>, threads: &ConnectionThreads) {
+        let mut tasks = JoinSet::new();
+        for runtime in threads.iter_runtimes() {
+            tasks.spawn_on(self.clone().run_flow_control(), runtime);
+        }
         tokio::join!(
-            task.join_all(),
+            tasks.join_all(),
             self.uploads.issue_permits(),
             self.track_own_member(),
             self.supervise_pending_requests(),

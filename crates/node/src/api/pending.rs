@@ -43,10 +43,14 @@ impl PendingTable {
         true
     }
 
-    /// Returns whether a request with exactly these bytes is pending, and therefore verified.
-    pub fn contains_copy(&self, request: &Request) -> bool {
+    /// Returns, for each of `requests`, whether one with exactly its bytes is pending, and therefore
+    /// verified.
+    pub fn find_copies<'a>(&self, requests: impl Iterator<Item = &'a Request>) -> Vec<bool> {
         let table = self.0.lock();
-        table.get(&request.get_key()).into_iter().flatten().any(|it| it.request == *request)
+        let is_copy = |request: &Request| {
+            table.get(&request.get_key()).into_iter().flatten().any(|it| it.request == *request)
+        };
+        requests.map(is_copy).collect()
     }
 
     pub fn get_key_count(&self) -> usize {

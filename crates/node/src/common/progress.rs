@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use kiravale_ledger::{LedgerReader, measure_pending_file_operation};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::common::queue::WorkQueue;
 
@@ -57,17 +58,27 @@ impl ProgressProbes {
         }
     }
 
-    /// Watches the worker of the current runtime.
-    pub fn watch_runtime(&self, name: &'static str) {
-        let next_tick = Arc::new(Mutex::new(Instant::now()));
-        let deadline = next_tick.clone();
-        self.0.lock().push((name, Box::new(move || deadline.lock().elapsed())));
-        tokio::spawn(async move {
-            loop {
-                *next_tick.lock() = Instant::now() + TICK_INTERVAL;
-                tokio::time::sleep(TICK_INTERVAL).await;
-            }
-        });
+    /// Watches the only worker of each of `runtimes`, and reports the slowest.
+    pub fn watch_runtimes<'a>(
+        &self,
+        name: &'static str,
+        runtimes: impl Iterator<Item = &'a Handle>,
+    ) {
+        let start_ticks = |runtime: &Handle| {
+            let next_tick = Arc::new(Mutex::new(Instant::now()));
+            let deadline = next_tick.clone();
+            runtime.spawn(async move {
+                loop {
+                    *next_tick.lock() = Instant::now() + TICK_INTERVAL;
+                    tokio::time::sleep(TICK_INTERVAL).await;
+                }
+            });
+            deadline
+        };
+        let deadlines: Vec<_> = runtimes.map(start_ticks).collect();
+        let measure_step =
+            move || deadlines.iter().map(|it| it.lock().elapsed()).max().unwrap_or_default();
+        self.0.lock().push((name, Box::new(measure_step)));
     }
 
     pub fn clear(&self) {

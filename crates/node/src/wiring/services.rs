@@ -37,6 +37,8 @@ use crate::sync::catch_up::{CatchUp, CatchUpContext};
 use crate::sync::integrity::IntegrityContext;
 
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
+/// Without AVX-512 IFMA, this many verify as fast as the thread `ledger` builds blocks.
+const MAX_VERIFICATION_THREAD_COUNT: usize = 10;
 
 /// Dropping it stops and joins their threads.
 pub(super) struct Services {
@@ -161,7 +163,6 @@ impl Services {
             catch_up_runtime,
             api_runtime,
         };
-        monitor.probes.watch_runtime("api");
         monitor.probes.watch_background_threads();
         monitor.probes.watch_consumer("core", services.core.inbox.clone());
         monitor.probes.watch_consumer("vote-log", services.log_queue.commands.clone());
@@ -181,7 +182,14 @@ impl Services {
         #[cfg(not(feature = "fault-injection"))]
         let wrap_stream = std::convert::identity;
         let (api_listeners, receiver) = mpsc::unbounded_channel();
-        self.api_runtime.spawn(self.api.clone().serve(accept_streams(receiver), wrap_stream));
+        let threads = self.api.start_threads()?;
+        let runtimes = threads.iter_runtimes().chain([self.api_runtime.handle()]);
+        environment.monitor.probes.watch_runtimes("api", runtimes);
+        self.api_runtime.spawn(self.api.clone().serve(
+            threads,
+            accept_streams(receiver),
+            wrap_stream,
+        ));
         let (config, transport) = (&environment.directory.config, self.transport.clone());
         let (ledger, is_api_bound) = (&self.api.get_context().ledger, self.is_api_bound.clone());
         let peer = Port::Peer.start_listening(
@@ -241,7 +249,7 @@ impl Services {
     fn spawn_verification_threads(&mut self) -> io::Result<()> {
         let Self { spawner, workers, verification_pool, .. } = self;
         let cpu_count = std::thread::available_parallelism().map_or(1, usize::from);
-        for index in 0..(cpu_count / 2).clamp(1, 4) {
+        for index in 0..(cpu_count / 2).clamp(1, MAX_VERIFICATION_THREAD_COUNT) {
             let run = move |pool: VerificationPool| {
                 match index {
                     0 => pool.run_primary_worker(),

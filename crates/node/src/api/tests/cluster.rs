@@ -18,12 +18,13 @@ use kiravale_types::{
     EntryKind, Epoch, Incarnation, MemberId, Request, SecretKey, Timestamp, ValidatorIndex, View,
 };
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinHandle;
 
 use super::lying_server::{LyingService, Tampering};
 use crate::NodeConfig;
 use crate::api::grpc::GrpcService;
-use crate::api::{Api, ApiContext, listener};
+use crate::api::{Api, ApiContext, ConnectionThreads, listener};
 use crate::common::core_handle::CoreHandle;
 use crate::common::membership::OwnMembership;
 use crate::common::quorum_client::create_quorum_client;
@@ -117,16 +118,21 @@ impl Cluster {
             let (consortium, membership) =
                 (Consortium::new(fixture.genesis.clone()), handlers.context.get_membership());
             let client = create_quorum_client(consortium, &membership.key, &config).unwrap();
+            let threads = match Handle::current().runtime_flavor() {
+                RuntimeFlavor::CurrentThread => ConnectionThreads::from_current_runtime(),
+                _ => Api(handlers.clone()).start_threads().unwrap(),
+            };
             tokio::spawn(async move {
                 let connections = listener::accept_connections(
                     &handlers,
+                    &threads,
                     service,
                     listener::accept_streams(listener),
                     |it| it,
                 );
                 tokio::join!(
                     connections,
-                    handlers.run_tasks(),
+                    handlers.run_tasks(&threads),
                     handlers.query_latest_heads(client)
                 );
             })

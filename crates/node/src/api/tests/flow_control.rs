@@ -49,7 +49,6 @@ async fn requests_wait_at_the_client_while_the_lane_is_full() {
     assert_eq!(cluster.get_lane_request_counts(), [20, 0, 0, 0]);
 }
 
-/// The pool verifies the documents, and the API thread could verify the small requests sooner.
 #[tokio::test]
 async fn small_request_does_not_overtake_a_document_of_its_stream() {
     let cluster = Cluster::start().await;
@@ -66,11 +65,24 @@ async fn small_request_does_not_overtake_a_document_of_its_stream() {
             .push(client.submit_signed(cluster.sign_request(number.into(), &vec![1; byte_count])));
         wait_until(|| get_count(&cluster, AdmissionOutcome::Verified) == number).await;
     }
-    let other_stream = cluster.create_client_without_timeout(0);
-    wait_for(other_stream.submit_signed(cluster.sign_request(3, b"a"))).await.unwrap();
     drop(release);
     let outcomes = wait_for(join_all(submissions)).await;
-    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq([1, 2]));
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq([0, 1]));
+}
+
+/// Each stream has more requests than one verification job takes.
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_streams_keep_their_order_on_the_connection_threads() {
+    let cluster = Cluster::start().await;
+    let submit_requests = async |stream_index: u128| {
+        let client = cluster.create_client_without_timeout(0);
+        let requests =
+            (0..600).map(|index| cluster.sign_request(1000 * stream_index + index, b"a"));
+        let submissions = Vec::from_iter(requests).into_iter().map(|it| client.submit_signed(it));
+        let outcomes = wait_for(join_all(submissions)).await;
+        assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position).is_sorted());
+    };
+    join_all((0..4).map(submit_requests)).await;
 }
 
 /// The bodies exceed the connection's receive window, so each answer shows that they are read.

@@ -21,14 +21,14 @@ use self::job_queue::{Job, JobQueue, estimate_cost};
 use crate::common::core_handle::CoreHandle;
 
 /// A round takes jobs up to this many signatures, and leaves the rest to the other workers.
-const ROUND_SIGNATURE_COUNT: usize = 384;
+const ROUND_SIGNATURE_COUNT: usize = 1024;
 /// The longest that the primary worker lets jobs accumulate. A job that finds it idle starts at once.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(6);
 /// Below that limit, the interval is this multiple of the last round's duration. So it is negligible
-/// on a fast and free processor (F8, `journal/round-intervals.md`).
-const INTERVAL_PER_ROUND_DURATION: u32 = 4;
-/// The limit of unverified admission work, as [`estimate_cost`] counts it: about 4,000 requests.
-const MAX_ADMISSION_BACKLOG: usize = 4096;
+/// at a low load (F8), and small rounds take at most a twelfth of a processor.
+const INTERVAL_PER_ROUND_DURATION: u32 = 12;
+/// The limit of unverified admission work, as [`estimate_cost`] counts it: about 16,000 requests.
+const MAX_ADMISSION_BACKLOG: usize = 16_384;
 
 /// A handle to the verification workers.
 #[derive(Clone)]
