@@ -46,6 +46,11 @@ struct Arguments {
     /// The emulated one-way delay
     #[arg(long, default_value_t = 0.0)]
     delay_ms: f64,
+    /// The links get this many delays, evenly spaced up to `delay_ms`
+    #[arg(long, default_value_t = 1)]
+    site_count: usize,
+    #[arg(long, default_value_t = 0.0)]
+    jitter_ms: f64,
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
     #[arg(long, default_value_t = 0.0)]
@@ -55,15 +60,19 @@ struct Arguments {
 #[derive(Clone)]
 struct LatencyRecorder {
     origin: Instant,
+    /// By peer.
+    delays_ms: Vec<f64>,
     /// Of the control and of the lane channel.
     latencies_us: Arc<Mutex<[Vec<u64>; 2]>>,
 }
 
 impl FrameHandler for LatencyRecorder {
-    async fn handle_frames(&self, _: Peer, channel: Channel, frames: Vec<Bytes>) {
+    async fn handle_frames(&self, peer: Peer, channel: Channel, frames: Vec<Bytes>) {
         let now_us = self.origin.elapsed().as_micros() as u64;
+        let delay_us = peer.member.map_or(0.0, |it| self.delays_ms[it.as_usize()] * 1e3) as u64;
         let send_times_us = frames.iter().filter_map(|frame| frame.first_chunk().copied());
-        let latencies_us = send_times_us.map(|us| now_us - u64::from_le_bytes(us));
+        let latencies_us =
+            send_times_us.map(|us| now_us.saturating_sub(u64::from_le_bytes(us) + delay_us));
         self.latencies_us.lock()[channel as usize].extend(latencies_us);
     }
 
@@ -73,7 +82,14 @@ impl FrameHandler for LatencyRecorder {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = &Arguments::parse();
     let Arguments {
-        validator_count, uplink_mbit_s, delay_ms, loss_percent, loss_burst_length, ..
+        validator_count,
+        uplink_mbit_s,
+        delay_ms,
+        site_count,
+        jitter_ms,
+        loss_percent,
+        loss_burst_length,
+        ..
     } = *arguments;
     let mut consortium = TestConsortium::new(validator_count, 0);
     let mut runtimes = Vec::new();
@@ -88,18 +104,23 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let origin = Instant::now();
-    let link = LinkConditions { delay_ms, loss_percent, loss_burst_length, ..Default::default() };
+    let link = LinkConditions { jitter_ms, loss_percent, loss_burst_length, ..Default::default() };
     let committee = Arc::new(Committee::new(&consortium.genesis));
-    let links = committee.get_validators().iter().map(|peer| (peer.id, link)).collect();
-    let conditions = NetworkConditions { links, bandwidth_mbit_s: None };
     let (mut transports, mut recorders) = (Vec::new(), Vec::new());
     for (index, listener) in consortium.committee.iter_validators().zip(listeners) {
         let key = consortium.validator_keys[index.as_usize()].clone();
         let membership = Membership { committee: committee.clone(), key, is_voter: true };
         let transport = Transport::new(membership, uplink_mbit_s);
         transport.set_listener(Some(listener));
+        let delays_ms: Vec<_> = (index.as_usize()..)
+            .take(validator_count)
+            .map(|sum| delay_ms * (1 + sum % site_count) as f64 / site_count as f64)
+            .collect();
+        let links = committee.get_validators().iter().zip(&delays_ms);
+        let links = links.map(|(peer, &delay_ms)| (peer.id, LinkConditions { delay_ms, ..link }));
+        let conditions = NetworkConditions { links: links.collect(), bandwidth_mbit_s: None };
         transport.get_emulator().set_conditions(&conditions);
-        let recorder = LatencyRecorder { origin, latencies_us: Arc::default() };
+        let recorder = LatencyRecorder { origin, delays_ms, latencies_us: Arc::default() };
         runtimes[index.as_usize()].spawn(transport.clone().run(recorder.clone()));
         transports.push(transport);
         recorders.push(recorder);
@@ -130,8 +151,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
     for channel in [Channel::Control, Channel::Lane] {
         let samples = recorders.iter().map(|it| it.latencies_us.lock()[channel as usize].clone());
-        let mut latencies_ms: Vec<_> =
-            samples.flatten().map(|us| us as f64 / 1e3 - delay_ms).collect();
+        let mut latencies_ms: Vec<_> = samples.flatten().map(|us| us as f64 / 1e3).collect();
         latencies_ms.sort_by(f64::total_cmp);
         let count = latencies_ms.len();
         let [p50, p99, p999] =
