@@ -537,3 +537,48 @@ async fn lane_without_udp_sends_padding_that_no_handler_receives() {
     transfer_frames(&first, &mut second).await;
     assert!(second.connections.try_recv().is_err());
 }
+
+#[tokio::test]
+async fn unused_bulk_connection_sends_nothing_and_stays_open() {
+    let [mut first, mut second] = Cluster::new(2).start_nodes().await;
+    let uplink = first.transport.get_uplink().clone();
+    let get_sent_bytes = || uplink.get_sent_bytes(kiravale_network::uplink::TrafficClass::CatchUp);
+    let mut sent_bytes = None;
+    run_with_timeout(async {
+        while sent_bytes.replace(get_sent_bytes()) != sent_bytes {
+            tokio::time::sleep(Duration::from_millis(4500)).await;
+        }
+    })
+    .await;
+    first.transport.send(SECOND, Channel::Bulk, "request".into());
+    assert_eq!(second.receive_frames(FIRST, Channel::Bulk).await, ["request"]);
+    assert!(first.connections.try_recv().is_err() && second.connections.try_recv().is_err());
+}
+
+#[tokio::test]
+async fn unused_bulk_connection_is_closed_if_it_stays_silent_after_a_request() {
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let mut control = cluster.open_control_channel().await;
+    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
+    let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
+    second.wait_for_connections(2).await;
+    let mut keep_control_open = async || {
+        control.write_all(&encode_keepalive()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    for index in 0..45 {
+        if index < 35 {
+            bulk.write_u32_le(u32::MAX).await.unwrap();
+        }
+        keep_control_open().await;
+    }
+    second.transport.send_bulk(FIRST, "request".into()).await.unwrap();
+    run_with_timeout(async {
+        while second.transport.is_connected(FIRST, Channel::Bulk) {
+            keep_control_open().await;
+        }
+    })
+    .await;
+    assert!(second.transport.is_connected(FIRST, Channel::Control));
+}

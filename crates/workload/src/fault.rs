@@ -90,6 +90,7 @@ pub enum FaultKind {
         #[serde(default)]
         loss_percent: Percent,
     },
+    BlockUdp {},
     ClockSkew {
         offset_s: Vec<f64>,
     },

@@ -85,6 +85,7 @@ impl Injector<'_> {
             FaultKind::Partition { one_way } => {
                 build_link_effect(LinkChange::Partition { is_one_way: *one_way })?
             }
+            FaultKind::BlockUdp {} => build_link_effect(LinkChange::BlockUdp)?,
             FaultKind::DegradeLinks { peer_sites, added_round_trip_ms, loss_percent } => {
                 let names = peer_sites.as_ref().unwrap_or(&topology.sites).iter();
                 build_link_effect(LinkChange::Degrade {

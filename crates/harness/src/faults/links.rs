@@ -52,6 +52,8 @@ pub(super) enum LinkChange {
     Partition {
         is_one_way: bool,
     },
+    /// Drops the datagrams from and to the targets.
+    BlockUdp,
 }
 
 struct EmulatedConnector(Vec<[EmulatedLink; 2]>);
@@ -153,6 +155,10 @@ pub(super) fn compute_conditions(
                 let is_applied = connects(sender, receiver) || connects(receiver, sender);
                 (is_applied && !is_within_member, delay_ms, loss_percent)
             }
+            LinkChange::BlockUdp => {
+                link.is_udp_blocked |= is_target(sender) || is_target(receiver);
+                continue;
+            }
             LinkChange::Partition { is_one_way } => {
                 let is_crossing = is_target(sender) != is_target(receiver);
                 link.is_blocked |= is_crossing && (is_target(sender) || !is_one_way);
@@ -182,6 +188,13 @@ mod tests {
         let fault =
             LinkFault { validators: vec![SOUTH], client_sites: vec![2], change: change.clone() };
         compute_conditions(&Workload::build_example().topology, &[&fault], sender, receiver)
+    }
+
+    #[test]
+    fn blocked_udp_affects_both_directions_of_the_targets_only() {
+        let links = [(SOUTH, EAST), (EAST, SOUTH), (EAST, WEST)]
+            .map(|(from, to)| compute_link(&LinkChange::BlockUdp, Validator(from), Validator(to)));
+        assert_eq!(links.map(|link| link.is_udp_blocked), [true, true, false]);
     }
 
     #[test]

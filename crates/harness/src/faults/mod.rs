@@ -232,8 +232,10 @@ impl Injector<'_> {
         rng: &mut ChaCha8Rng,
     ) -> Result<Vec<ValidatorIndex>> {
         // The links of a whole site fail whatever the state of its validators.
-        let includes_whole_sites =
-            matches!(fault.kind, FaultKind::Partition { .. } | FaultKind::DegradeLinks { .. });
+        let includes_whole_sites = matches!(
+            fault.kind,
+            FaultKind::Partition { .. } | FaultKind::DegradeLinks { .. } | FaultKind::BlockUdp {}
+        );
         let faulty = self.faulty.lock().iter().chain(excluded).copied().collect();
         let context = TargetContext {
             workload: self.setup.workload,

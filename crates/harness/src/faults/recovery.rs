@@ -36,8 +36,11 @@ impl Injector<'_> {
             self.log.lock().byzantine.extend(&targets);
         }
         // Degraded links are a property of the network, so their ends remain available as targets.
-        let claimed =
-            if matches!(kind, FaultKind::DegradeLinks { .. }) { &[] } else { &targets[..] };
+        let claimed = if matches!(kind, FaultKind::DegradeLinks { .. } | FaultKind::BlockUdp {}) {
+            &[]
+        } else {
+            &targets[..]
+        };
         self.faulty.lock().extend(claimed);
         let get_entry_count = |&validator: &ValidatorIndex| match (kind, backups) {
             (FaultKind::EmptyDisk {}, _) => Some(0),

@@ -11,7 +11,7 @@
 //! | The peer reports its packet loss | The rate of parity and the length of its window follow it |
 //! | Chunks follow one another closely | More of the parity for each travels with the next ones |
 //! | A chunk is incomplete when the second next one starts, or for a whole tick | The receiver requests it, and it is resent over TCP |
-//! | A chunk is unacknowledged for 600 ms | The sender announces its chunk count over TCP |
+//! | A chunk is unacknowledged for 100 ms longer than recent ones, or for 600 ms | The sender announces its chunk count over TCP |
 //! | Every 150 ms, with `announces_every_chunk` | It does so at once |
 //! | No datagram of the last two announced chunks arrives, or over 5% are lost | All chunks travel over TCP, and probes resume after a backoff |
 //! | The receiver's own socket overflows | It requests the lost chunks, but reports no loss and no blockage |
@@ -53,8 +53,10 @@ pub use wire::{
 
 /// The interval between calls to [`Session::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// A session that has sent nothing for this long sends a status record.
+/// A session that has sent nothing for this long sends a status.
 const KEEPALIVE_TICK_COUNT: u32 = 20;
+/// After this silence a session asks for a status over TCP, because the path may drop datagrams.
+const PING_TICK_COUNT: u32 = 24;
 /// The shortest time with no record and no chunk after which a session fails. Counting ticks, and
 /// not elapsed time, keeps a pause of this process from counting in full.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(3400);
@@ -84,6 +86,7 @@ pub struct Session {
     ticks_since_output: u32,
     ticks_since_input: u32,
     round_trip: Duration,
+    is_ping_due: bool,
     unsent_standby: Option<bool>,
     unread_peer_standby: Option<bool>,
 }
@@ -110,6 +113,7 @@ impl Session {
             ticks_since_output: 0,
             ticks_since_input: 0,
             round_trip: Duration::ZERO,
+            is_ping_due: false,
             unsent_standby: None,
             unread_peer_standby: None,
         }
@@ -119,6 +123,11 @@ impl Session {
     /// acknowledgement if that is shorter.
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = round_trip;
+    }
+
+    /// Changes [`SessionOptions::announces_every_chunk`].
+    pub fn set_announces_every_chunk(&mut self, is_enabled: bool) {
+        self.sender.set_announces_every_chunk(is_enabled);
     }
 
     /// Sets the time, from any origin, at which the next datagrams leave or arrive.
@@ -132,7 +141,7 @@ impl Session {
         self.receiver.meter.take_measurements()
     }
 
-    /// Returns the time since the last record, or the last chunk in the order of the stream.
+    /// Returns the time since the last record, keepalive, or chunk in the order of the stream.
     pub fn get_silence(&self) -> Duration {
         self.ticks_since_input * TICK_INTERVAL
     }
@@ -193,10 +202,11 @@ impl Session {
 
     /// Returns the next record to write to the TCP connection.
     pub fn poll_record(&mut self) -> Option<Record> {
-        let is_keepalive_due = self.ticks_since_output >= KEEPALIVE_TICK_COUNT;
-        let record = if self.receiver.is_status_due() || is_keepalive_due {
+        let record = if self.receiver.is_status_due() {
             self.ticks_since_output = 0;
             self.receiver.take_status()
+        } else if std::mem::take(&mut self.is_ping_due) {
+            Record::Ping
         } else if let Some(is_standby) = self.unsent_standby.take() {
             Record::Standby { is_standby }
         } else {
@@ -286,7 +296,7 @@ impl Session {
         self.receiver.has_record()
             || self.sender.has_record()
             || self.unsent_standby.is_some()
-            || self.ticks_since_output >= KEEPALIVE_TICK_COUNT
+            || self.is_ping_due
     }
 
     /// Handles an encoded [`Record`] from the TCP connection.
@@ -304,6 +314,10 @@ impl Session {
                 Ok(())
             }
             Record::Announcement { sent_count } => self.receiver.handle_announcement(sent_count),
+            Record::Ping => {
+                self.receiver.request_status();
+                Ok(())
+            }
             Record::Standby { is_standby } => {
                 self.unread_peer_standby = Some(is_standby);
                 Ok(())
@@ -326,7 +340,14 @@ impl Session {
             PacketHeader::Probe { attempt, is_on_tcp } if is_newest => {
                 self.receiver.handle_probe(ProbeReceipt { attempt, datagram_bytes }, is_on_tcp)
             }
-            PacketHeader::Probe { .. } => {}
+            PacketHeader::Status { feedback, sent_count } if is_newest => {
+                self.handle_feedback(feedback)?;
+                // A missing chunk needs TCP, whose stall this packet must not hide.
+                if sent_count == self.receiver.get_consumed_count() {
+                    self.ticks_since_input = 0;
+                }
+            }
+            PacketHeader::Probe { .. } | PacketHeader::Status { .. } => {}
             PacketHeader::Symbols { feedback, send_time, symbols } => {
                 if let Some(lost_count) = lost_count {
                     let wire_bytes = usize::from(datagram_bytes) + UDP_HEADER_BYTES;
@@ -347,6 +368,15 @@ impl Session {
         self.receiver.meter.handle_tick();
         self.ticks_since_output += 1;
         self.ticks_since_input += 1;
+        self.is_ping_due |= self.ticks_since_input == PING_TICK_COUNT;
+        if self.ticks_since_output >= KEEPALIVE_TICK_COUNT || self.receiver.is_acknowledgement_due()
+        {
+            self.ticks_since_output = 0;
+            match self.is_using_datagrams() {
+                true => self.sender.queue_status_packet(self.receiver.take_feedback()),
+                false => self.receiver.request_status(),
+            }
+        }
         if self.get_silence() >= scale_timeout(MIN_SILENCE_TIMEOUT, round_trip) {
             return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
         }

@@ -104,6 +104,18 @@ impl Receiver {
         self.is_status_due
     }
 
+    pub fn request_status(&mut self) {
+        self.is_status_due = true;
+    }
+
+    pub fn is_acknowledgement_due(&self) -> bool {
+        self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT
+    }
+
+    pub fn get_consumed_count(&self) -> u64 {
+        self.consumed_count
+    }
+
     pub fn has_record(&self) -> bool {
         self.is_status_due || self.blockage_report.is_some() || self.requested_end < self.lost_end
     }
@@ -266,7 +278,6 @@ impl Receiver {
             (self.seen_end, self.announced_count);
         self.overflow_tick_count = self.overflow_tick_count.saturating_sub(1);
         self.unacknowledged_tick_count += u32::from(self.unacknowledged_bytes > 0);
-        self.is_status_due |= self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT;
     }
 
     fn handle_source(&mut self, mut source: &[u8]) -> io::Result<()> {

@@ -17,9 +17,13 @@ use super::{
 
 /// The interval between announcements.
 const ANNOUNCEMENT_INTERVAL_TICK_COUNT: u64 = 3;
-/// The age at which an unacknowledged chunk is announced. It exceeds an intercontinental round trip
-/// plus the receiver's delay of an acknowledgement, so a working link rarely needs an announcement.
+/// The greatest age at which an unacknowledged chunk is announced. It exceeds an intercontinental round
+/// trip plus the receiver's delay of an acknowledgement, so a working link rarely needs an announcement.
 const OVERDUE_TICK_COUNT: u64 = 12;
+/// A chunk is also overdue once it is this much older than any recent one at its acknowledgement.
+const OVERDUE_MARGIN_TICK_COUNT: u64 = 2;
+/// That recent age falls by one tick in this time.
+const AGE_DECAY_TICK_COUNT: u64 = 20;
 /// The age of the oldest unacknowledged chunk, beyond the round trip, at which TCP has a backlog.
 const BACKLOG_TICK_COUNT: u64 = 30;
 /// More loss than this indicates congestion, which parity would only increase.
@@ -59,6 +63,7 @@ pub(super) struct Sender {
     acknowledged_part_count: usize,
     unacknowledged_bytes: usize,
     acknowledgement_delay: Duration,
+    overdue_tick_count: u64,
     /// The chunks that wait for the TCP connection.
     tcp_queue: BTreeSet<u64>,
     /// Every chunk before it has been requested or skipped, so a repeated request costs nothing.
@@ -71,6 +76,7 @@ pub(super) struct Sender {
     /// The count of the last announcement, which waits for the connection if `is_announcement_due`.
     announced_count: u64,
     is_announcement_due: bool,
+    next_announcement_tick: u64,
     is_blockage_reported: bool,
     path: Path,
     probe_attempt: u64,
@@ -109,6 +115,7 @@ impl Sender {
             acknowledged_part_count: 0,
             unacknowledged_bytes: 0,
             acknowledgement_delay: Duration::MAX,
+            overdue_tick_count: OVERDUE_TICK_COUNT,
             tcp_queue: BTreeSet::new(),
             request_end: 0,
             resent_bytes: 0,
@@ -116,6 +123,7 @@ impl Sender {
             datagram_end: 0,
             announced_count: 0,
             is_announcement_due: false,
+            next_announcement_tick: 0,
             is_blockage_reported: false,
             path: Path::Tcp,
             next_probe_tick: 0,
@@ -131,6 +139,15 @@ impl Sender {
 
     pub fn set_send_time(&mut self, send_time: u16) {
         self.packetizer.send_time = send_time;
+    }
+
+    pub fn set_announces_every_chunk(&mut self, is_enabled: bool) {
+        self.options.announces_every_chunk = is_enabled;
+    }
+
+    pub fn queue_status_packet(&mut self, feedback: Feedback) {
+        let header = PacketHeader::Status { feedback, sent_count: self.get_next_sequence() };
+        self.pending_datagrams.append_packet(header, &[]);
     }
 
     pub fn get_max_chunk_bytes(&self) -> usize {
@@ -229,8 +246,7 @@ impl Sender {
         let backlog_age = BACKLOG_TICK_COUNT + round_trip.div_duration_f64(TICK_INTERVAL) as u64;
         let has_backlog = self.is_unacknowledged_for(self.first_sequence, backlog_age);
         let is_mtu_too_small = self.options.mtu < self.options.header_bytes + BASE_DATAGRAM_BYTES;
-        let is_needed = self.is_mtu_uncertain || !self.is_using_datagrams();
-        if !is_needed || self.tick < self.next_probe_tick || has_backlog || is_mtu_too_small {
+        if self.tick < self.next_probe_tick || has_backlog || is_mtu_too_small {
             return;
         }
         let doubling_count =
@@ -280,6 +296,9 @@ impl Sender {
         {
             self.unacknowledged_bytes -= chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
             self.acknowledgement_delay = (self.tick + 1 - chunk.sent_tick) as u32 * TICK_INTERVAL;
+            let min_tick_count = self.tick - chunk.sent_tick + OVERDUE_MARGIN_TICK_COUNT;
+            self.overdue_tick_count =
+                self.overdue_tick_count.max(min_tick_count).min(OVERDUE_TICK_COUNT);
             if chunk.is_on_tcp {
                 self.tcp_queue.remove(&self.first_sequence);
             }
@@ -329,18 +348,26 @@ impl Sender {
 
     pub fn handle_tick(&mut self, round_trip: Duration) {
         self.tick += 1;
-        self.queue_probes(round_trip);
+        if self.is_mtu_uncertain || !self.is_using_datagrams() {
+            self.queue_probes(round_trip);
+        }
         let is_udp_blocked =
             !self.is_using_datagrams() && self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT;
         self.warm_up.handle_tick(is_udp_blocked, self.first_sequence, round_trip);
         self.packetizer.handle_tick(&mut self.pending_datagrams);
         let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
-        let min_age = if self.options.announces_every_chunk { 0 } else { OVERDUE_TICK_COUNT };
-        if self.tick.is_multiple_of(ANNOUNCEMENT_INTERVAL_TICK_COUNT)
+        let min_age = if self.options.announces_every_chunk { 0 } else { self.overdue_tick_count };
+        if self.tick.is_multiple_of(AGE_DECAY_TICK_COUNT)
+            && self.acknowledgement_delay < (self.overdue_tick_count - 1) as u32 * TICK_INTERVAL
+        {
+            self.overdue_tick_count -= 1;
+        }
+        if self.tick >= self.next_announcement_tick
             && !unannounced.is_empty()
             && self.is_unacknowledged_for(unannounced.start, min_age)
         {
             (self.announced_count, self.is_announcement_due) = (unannounced.end, true);
+            self.next_announcement_tick = self.tick + ANNOUNCEMENT_INTERVAL_TICK_COUNT;
         }
     }
 

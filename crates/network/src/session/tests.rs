@@ -452,3 +452,51 @@ fn padding_is_sent_once_on_a_path_without_udp_and_ends_when_that_is_full() {
         assert_eq!(pair.received.len(), expected_kib << 10);
     }
 }
+
+#[test]
+fn acknowledged_chunks_and_keepalives_of_a_working_path_need_no_tcp_record() {
+    let mut pair = Pair::start_on_datagrams();
+    for _ in 0..100 {
+        let packets = pair.create_packets(100);
+        pair.deliver_packets(packets);
+        pair.run_ticks(4);
+    }
+    pair.run_ticks(400);
+    pair.assert_delivered();
+    assert_eq!(pair.sender.counters.get_count(LinkEvent::TcpRecord), 0);
+}
+
+#[test]
+fn idle_session_hears_its_peer_over_tcp_once_keepalive_datagrams_are_dropped() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.loss_probability = 1.0;
+    for _ in 0..400 {
+        pair.run_ticks(1);
+        assert!(pair.receiver.get_silence() < PING_TICK_COUNT * TICK_INTERVAL);
+    }
+}
+
+#[test]
+fn keepalive_datagrams_do_not_hide_a_stall_of_tcp() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.create_packets(100);
+    let has_failed = (0..5000 / TICK_INTERVAL.as_millis()).any(|_| {
+        let _ = pair.sender.handle_tick();
+        let datagrams = pair.sender.poll_datagrams().unwrap_or_default();
+        for (number, plaintext) in pair.split_datagrams(datagrams) {
+            pair.receiver.handle_packet(number, &plaintext).unwrap();
+        }
+        pair.receiver.handle_tick().is_err()
+    });
+    assert!(has_failed, "the missing chunk outlasts 5 s");
+}
+
+#[test]
+fn chunk_is_announced_once_it_is_older_than_recent_ones_at_their_acknowledgement() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.send_chunks(400);
+    pair.run_ticks(5);
+    pair.create_packets(100);
+    (0..7).for_each(|_| pair.sender.handle_tick().unwrap());
+    assert!(matches!(pair.sender.poll_record(), Some(Record::Announcement { .. })));
+}

@@ -45,6 +45,8 @@ pub enum Record {
     Blockage { start: u64, end: u64 },
     /// Whether the sender discards the chunks that it receives from now on.
     Standby { is_standby: bool },
+    /// Asks for a [`Record::Status`], because a keepalive is missing.
+    Ping,
 }
 
 /// The start of a datagram's plaintext.
@@ -55,6 +57,8 @@ pub enum PacketHeader {
     Probe { attempt: u64, is_on_tcp: bool },
     /// A source symbol and a parity symbol follow, of which either may be empty.
     Symbols { feedback: Feedback, send_time: u16, symbols: SymbolHeader },
+    /// An acknowledgement, and the keepalive once the receiver has consumed `sent_count` chunks.
+    Status { feedback: Feedback, sent_count: u64 },
 }
 
 /// Identifies the symbols of one packet.

@@ -72,7 +72,13 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
         transport.0.download_idle_count.fetch_add(1, Ordering::Relaxed);
         for link in transport.get_table().links.values() {
             link.control_idle_count.fetch_add(1, Ordering::Relaxed);
-            link.get_queue(Channel::Bulk).handle_keepalive_tick();
+            if link.get_queue(Channel::Control).get_connection_age() < Some(2 * KEEPALIVE_INTERVAL)
+            {
+                link.bulk_keepalive.restart_exchange();
+            }
+            if link.bulk_keepalive.end_interval() {
+                link.get_queue(Channel::Bulk).handle_keepalive_tick();
+            }
         }
     }
 }
@@ -214,6 +220,7 @@ impl<H: FrameHandler> Link<H> {
         } = opened;
         let (peer, channel) = (self.peer.get_member(), self.channel);
         let setup = if channel == Channel::Bulk {
+            self.peer.bulk_keepalive.restart_exchange();
             inspect_socket(&stream, |socket| SockRef::from(socket).try_clone()).map(Either::Right)
         } else {
             SessionSetup::new(&stream, round_trip).map(Either::Left)
@@ -321,6 +328,7 @@ impl<H: FrameHandler> Link<H> {
         loop {
             match queue.wait_for_step().await {
                 WriterStep::WriteFrames => {
+                    self.peer.bulk_keepalive.record_write();
                     for part in queue.take_chunk(WRITE_BUFFER_BYTES) {
                         writer.write_all(&part).await?;
                     }
@@ -341,7 +349,9 @@ impl<H: FrameHandler> Link<H> {
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
-        let mut has_user_timeout = false;
+        let (mut has_user_timeout, mut is_suspended) = (false, false);
+        let (keepalive, control) =
+            (&self.peer.bulk_keepalive, self.peer.get_queue(Channel::Control));
         let idle_count = &self.transport.0.download_idle_count;
         let (silence, lowest_round_trip) = (Mutex::new(Duration::ZERO), Mutex::new(round_trip));
         let mut measurements = pin!(self.track_round_trip(
@@ -355,6 +365,12 @@ impl<H: FrameHandler> Link<H> {
                             biased;
                             result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
                                 *silence.lock() = Duration::ZERO;
+                    if !frames.is_empty() || !reader.is_between_frames() {
+                        keepalive.record_read();
+                    }
+                    if std::mem::take(&mut is_suspended) {
+                        timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
+                    }
                                 if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
                                     idle_count.store(0, Ordering::Relaxed);
                                 }
@@ -367,14 +383,26 @@ impl<H: FrameHandler> Link<H> {
                                 }
                             }
                             result = &mut measurements => return result,
-                            () = &mut timer => {
+                            () = keepalive.wait_until_expected(), if is_suspended => {
+                    if !control.is_connected() {
+                        return Err(io::Error::new(io::ErrorKind::TimedOut, "no control connection"));
+                    }
+                    is_suspended = false;
+                    timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
+                }
+                () = &mut timer, if !is_suspended => {
+                    is_suspended = silence.lock().is_zero()
+                        && reader.is_between_frames()
+                        && !keepalive.is_expected();
+                    if is_suspended {
+                        continue;
+                    }
                                 *silence.lock() += KEEPALIVE_INTERVAL;
                                 let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
                                 let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
                                 // Loss can stall TCP for seconds, and a failure discards the responses in flight.
                                 // That is worth the wait only while other connections keep the download going.
-                                let control = self.peer.get_queue(Channel::Control);
-                                let has_path_worked = control.get_connection_age() >= Some(silence);
+                                            let has_path_worked = control.get_connection_age() >= Some(silence);
                                 let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
                                 let may_wait = has_path_worked && idle_time < silence_timeout;
                                 if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {

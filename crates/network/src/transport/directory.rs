@@ -12,6 +12,7 @@ use kiravale_types::{Committee, MemberId, PublicKey, SecretKey, ValidatorIndex};
 use rustls::ServerConfig;
 use tokio::sync::watch;
 
+use super::bulk_keepalive::BulkKeepalive;
 use super::handshake::OpenChannel;
 use super::mailbox::Mailbox;
 use super::send_queue::SendQueue;
@@ -72,6 +73,7 @@ pub(super) struct PeerLink {
     pub accepted_connections: [Mailbox<OpenChannel>; Channel::ALL.len()],
     /// The keepalive intervals that have ended since the last control frame.
     pub control_idle_count: AtomicU32,
+    pub bulk_keepalive: BulkKeepalive,
     /// By channel, whether new chunks travel as datagrams.
     pub uses_datagrams: [AtomicBool; Channel::ALL.len()],
 }
@@ -215,6 +217,7 @@ impl PeerLink {
             queues: Channel::ALL.map(SendQueue::new),
             accepted_connections: Default::default(),
             control_idle_count: AtomicU32::new(u32::MAX / 2),
+            bulk_keepalive: BulkKeepalive::default(),
             uses_datagrams: Default::default(),
         }
     }

@@ -99,6 +99,10 @@ impl<'a> FrameReader<'a> {
         Self { stream, decoder: FrameDecoder::new(max_frame_bytes), buffer: vec![0; RECORD_BYTES] }
     }
 
+    pub(super) fn is_between_frames(&self) -> bool {
+        self.decoder.body.is_none() && self.decoder.header.is_empty()
+    }
+
     /// Decodes the available input, up to [`READ_BUDGET_BYTES`], and returns its size.
     pub(super) fn poll_frames(
         &mut self,

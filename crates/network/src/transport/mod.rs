@@ -23,6 +23,7 @@
 //! call to [`FrameHandler::handle_connected`] after every gap. The exception is a lost lane chunk:
 //! later frames may pass it, because the core can fetch one batch sooner than the link resends it.
 
+mod bulk_keepalive;
 mod cipher;
 mod connection;
 mod directory;
@@ -40,7 +41,7 @@ mod tasks;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -130,6 +131,7 @@ struct Shared {
     listeners: Mailbox<Option<TcpListener>>,
     /// See [`Transport::get_thread_backlog`].
     tick_lateness: Mutex<Duration>,
+    is_leading: AtomicBool,
     counters: [LinkCounters; Channel::ALL.len()],
     uplink: Uplink,
     set_exchange: SetExchange,
@@ -197,6 +199,7 @@ impl Transport {
             listeners: Mailbox::default(),
             download_idle_count: AtomicU32::new(0),
             tick_lateness: Mutex::default(),
+            is_leading: AtomicBool::new(false),
             counters: Default::default(),
             uplink: Uplink::new(uplink_mbit_s),
             #[cfg(feature = "fault-injection")]
@@ -230,6 +233,12 @@ impl Transport {
         next_key: Option<SecretKey>,
     ) {
         self.update_directory(|it| (it.pending_validators, it.next_key) = (validators, next_key));
+    }
+
+    /// Sets whether this validator is the sequencer or the leader. Its silence would end an epoch or a
+    /// view, so it announces all control chunks over TCP, and not only the overdue ones.
+    pub fn set_leading(&self, is_leading: bool) {
+        self.0.is_leading.store(is_leading, Ordering::Relaxed);
     }
 
     /// Returns the exchange that the peer port serves, and that the handshakes of links feed.

@@ -60,7 +60,7 @@ impl<H: FrameHandler> Link<H> {
         let peer_ip = setup.peer_address.ip().to_canonical();
         let options = SessionOptions {
             window_bytes: channel.get_window_bytes(),
-            announces_every_chunk: channel == Channel::Control,
+            announces_every_chunk: false,
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         };

@@ -134,6 +134,7 @@ impl CoreThread {
             }
             trace.observe_actions(&actions, started_at, Instant::now());
             dispatcher.dispatch_actions(actions);
+            dispatcher.transport.set_leading(status.leader == Some(own_index));
             // D3: reads use the stored ledger, whose appends follow the core's commits.
             if status.phase != Phase::Starting
                 && dispatcher.get_stored_height() < *serving_height.get_or_insert(status.height)

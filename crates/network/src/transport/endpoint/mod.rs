@@ -16,6 +16,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -35,6 +36,10 @@ use ready_queue::{ReadyQueue, WakeQueue};
 pub(super) use session_driver::SessionDriver;
 use session_driver::{Buffers, Round};
 
+/// For this long after one link's blockage, all control chunks are announced, so that the other links
+/// notice theirs a round trip sooner.
+const BLOCKAGE_ALERT_TICK_COUNT: u32 = 40;
+
 /// The sessions of one listener. Clones share them.
 #[derive(Clone)]
 pub(super) struct Endpoint {
@@ -53,13 +58,21 @@ struct Sessions {
     drivers: Slab<SessionDriver>,
     indexes: AHashMap<SessionId, usize>,
     ready: ReadyQueue,
+    /// The remaining ticks of [`BLOCKAGE_ALERT_TICK_COUNT`].
+    alert_tick_count: u32,
     tables: watch::Receiver<Arc<LinkTable>>,
 }
 
 impl Endpoint {
     pub fn new(transport: &Transport) -> Self {
-        let (drivers, indexes, ready) = Default::default();
-        let sessions = Sessions { drivers, indexes, ready, tables: transport.0.table.subscribe() };
+        let (drivers, indexes, ready, alert_tick_count) = Default::default();
+        let sessions = Sessions {
+            drivers,
+            indexes,
+            ready,
+            alert_tick_count,
+            tables: transport.0.table.subscribe(),
+        };
         Self { sessions: Arc::new(Mutex::new(sessions)), wake_queue: Arc::default() }
     }
 
@@ -174,9 +187,18 @@ impl Sessions {
         let blocked_peers: Vec<_> = (self.drivers.iter_mut())
             .filter_map(|(_, it)| it.session.take_blockage().then_some(Arc::as_ptr(&it.peer)))
             .collect();
+        self.alert_tick_count = match blocked_peers.is_empty() {
+            true => self.alert_tick_count.saturating_sub(1),
+            false => BLOCKAGE_ALERT_TICK_COUNT,
+        };
+        let announces_every_chunk =
+            self.alert_tick_count > 0 || transport.0.is_leading.load(Ordering::Relaxed);
         let mut samples = Vec::new();
         for (index, driver) in &mut self.drivers {
             let is_blocked = blocked_peers.contains(&Arc::as_ptr(&driver.peer));
+            driver.session.set_announces_every_chunk(
+                announces_every_chunk && driver.channel == Channel::Control,
+            );
             if driver.handle_tick(now, is_blocked, &mut samples) {
                 self.ready.insert_session(index, driver);
             }
