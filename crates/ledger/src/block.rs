@@ -2,6 +2,7 @@
 
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::merkle::Frontier;
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{Block, Digest, Entry, Header, Height, Position, Request, Timestamp};
 
 /// A block with the entries that it expands to (R1).
@@ -68,6 +69,13 @@ impl LedgerBlock {
     /// Iterates over the entries with their positions.
     pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
         self.iter_entries_from(Position(0))
+    }
+
+    /// Iterates over the state after each update of a stream, in ledger order.
+    pub fn iter_stream_states(&self) -> impl Iterator<Item = (StreamId, StreamState)> {
+        let entries = (self.get_first_position().0..).zip(&self.entries);
+        (entries.filter(|(_, entry)| entry.has_updates()))
+            .flat_map(|(position, entry)| entry.iter_stream_states(Position(position)))
     }
 
     /// Iterates over the entries whose position is at least `start`.

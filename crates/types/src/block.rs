@@ -64,7 +64,7 @@ pub struct BlockDraft {
     pub timestamp: Timestamp,
     /// The proposer's choices.
     pub inputs: BlockInputs,
-    /// The batches between the parent's cut and the new tips, in ledger order.
+    /// The batches between the parent's cut and the new tips, in order of lane and sequence.
     pub batches: Vec<Batch>,
     /// The hash of the block, if an honest validator has built it before. Only such a block may
     /// follow the rules of release 0.1.0, whose vote logs outlive an upgrade (R2).

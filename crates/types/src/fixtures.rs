@@ -135,13 +135,8 @@ impl TestConsortium {
         content: &RequestContent,
         updates: &[crate::stream::StreamUpdate],
     ) -> Request {
-        let plain = self.sign_request(client_index, content);
-        let streams =
-            crate::stream::StreamUpdate::resolve_all(updates, &self.committee, &plain.get_key());
-        let streams = streams.expect("the updates are valid");
-        let envelope = crate::Envelope { streams, ..plain.to_envelope() };
-        let signature = self.client_keys[client_index].sign(&envelope.get_signing_message());
-        Request::assemble(&envelope, &signature, &content.payload).expect("the updates are valid")
+        Request::sign_updates(&self.committee, &self.client_keys[client_index], content, updates)
+            .expect("the updates are valid")
     }
 
     /// Signs `body` as validator `signer`.

@@ -25,7 +25,7 @@ pub fn parse_text_file<T, E: Into<Box<dyn Error + Send + Sync>>>(
 }
 
 /// Like [`parse_text_file`], for a file of at most `max_bytes`.
-pub(crate) fn parse_large_text_file<T, E: Into<Box<dyn Error + Send + Sync>>>(
+pub fn parse_large_text_file<T, E: Into<Box<dyn Error + Send + Sync>>>(
     path: &Path,
     max_bytes: usize,
     parse: impl FnOnce(&str) -> Result<T, E>,

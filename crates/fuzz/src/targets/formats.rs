@@ -8,8 +8,12 @@ use kiravale_node::NodeConfig;
 use kiravale_types::encoding::{encode, format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::key_file::{read_key_file, write_key_file};
+use kiravale_types::stream::{
+    AppliedUpdates, StreamCondition, StreamOutcome, StreamRejection, StreamUpdate, Writers,
+};
 use kiravale_types::{
-    Batch, CommitCertificate, Committee, Genesis, Position, Request, RequestContent, RequestId,
+    Batch, CommitCertificate, Committee, Genesis, MemberId, Position, Request, RequestContent,
+    RequestId,
 };
 use tempfile::TempDir;
 
@@ -28,7 +32,21 @@ impl Target for RequestTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
         let after = Some(RequestId([1; 16]));
         let dependent = RequestContent { after, ..TestConsortium::build_content(2, b"") };
-        let requests = [samples::sign_request(0), CONSORTIUM.sign_request(0, &dependent)];
+        let updates = [
+            StreamUpdate::new("invoice").with_writers(Writers::from_names(["member-1"])),
+            StreamUpdate::new("@member-0/payment").with_expected_version(0),
+        ];
+        let (pending, writer) = (CONSORTIUM.sign_updates(0, &dependent, &updates), MemberId(0));
+        let updates = pending.iter_updates().flat_map(|it| it.check_conditions(writer, None));
+        let applied = AppliedUpdates { writer, updates: updates.collect() };
+        let rejection = StreamRejection::new(1, StreamCondition::Owner, None);
+        let requests = [
+            samples::sign_request(0),
+            CONSORTIUM.sign_request(0, &dependent),
+            pending.with_outcome(&StreamOutcome::Applied(applied)),
+            pending.with_outcome(&StreamOutcome::Rejected(rejection)),
+            pending,
+        ];
         requests.iter().map(|request| request.as_bytes().to_vec()).collect()
     }
 
@@ -36,7 +54,19 @@ impl Target for RequestTarget {
         let Ok(request) = Request::parse(Bytes::copy_from_slice(input)) else { return false };
         assert_eq!(parse_json::<Request>(&format_json(&request)).unwrap(), request);
         let is_valid = request.verify(CONSORTIUM.committee.get_ledger_id()).is_ok();
-        assert!(!is_valid || self.build_seeds().contains(&input.to_vec()), "a forgery verifies");
+        // The leaf covers a stream outcome, and the signature does not.
+        let is_signed = |seed: Vec<u8>| {
+            let seed = Request::parse(seed.into()).unwrap();
+            seed == request
+                || (request.has_updates()
+                    && seed.to_envelope() == request.to_envelope()
+                    && seed.get_signature() == request.get_signature())
+        };
+        assert!(!is_valid || self.build_seeds().into_iter().any(is_signed), "a forgery verifies");
+        assert!(
+            request.iter_stream_states(Default::default()).count()
+                <= request.iter_updates().count()
+        );
         is_valid
     }
 }

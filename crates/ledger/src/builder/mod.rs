@@ -1,10 +1,11 @@
-//! Block building (R1, R2) on a tree of uncommitted blocks. It performs no I/O of its own.
+//! Block building (R1, R2, R6) on a tree of uncommitted blocks. It performs no I/O of its own.
 
 mod evidence;
 mod governance;
 mod pending;
 mod request_index;
 mod selection;
+mod streams;
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,12 +16,12 @@ use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
 use kiravale_types::governance::{EntryLocation, RuleVersion};
 use kiravale_types::merkle::Frontier;
-use kiravale_types::{
-    Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position, Request,
-};
+use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
 use pending::PendingIndex;
 pub use request_index::{IdEntries, IdQuery, MemoryIndex, RequestIndex};
 use selection::Selection;
+pub(crate) use streams::StreamChanges;
+use streams::StreamEvaluator;
 
 use crate::LedgerBlock;
 use crate::block::TreeExtension;
@@ -37,6 +38,8 @@ pub struct BlockBuilder {
     /// The last committed blocks, which the [`RequestIndex`] may lack. The newest is `head`.
     unindexed: VecDeque<Arc<LedgerBlock>>,
     pending: PendingIndex,
+    /// Those of each block in `built` and `unindexed` that changes a stream, by its hash.
+    stream_changes: AHashMap<Digest, StreamChanges>,
 }
 
 /// A block that is neither in the ledger nor a known descendant of its head.
@@ -66,6 +69,7 @@ impl BlockBuilder {
             built: AHashMap::new(),
             unindexed: VecDeque::new(),
             pending: PendingIndex::default(),
+            stream_changes: AHashMap::new(),
         }
     }
 
@@ -101,12 +105,16 @@ impl BlockBuilder {
     ) -> io::Result<Option<Arc<ChainState>>> {
         let mut built = self.build_block(draft, index, RuleVersion::Current)?;
         for rules in [RuleVersion::Third, RuleVersion::Second, RuleVersion::First] {
-            let hash = built.as_ref().map(|it| it.block.hash);
+            let hash = built.as_ref().map(|(it, _)| it.block.hash);
             if draft.voted_hash.is_some() && draft.voted_hash != hash {
                 built = self.build_block(draft, index, rules)?;
             }
         }
-        Ok(built.map(|built| self.built.entry(built.block.hash).or_insert(built).state.clone()))
+        let Some((built, changes)) = built else { return Ok(None) };
+        if !changes.is_empty() {
+            self.stream_changes.insert(built.block.hash, changes);
+        }
+        Ok(Some(self.built.entry(built.block.hash).or_insert(built).state.clone()))
     }
 
     fn build_block(
@@ -114,7 +122,7 @@ impl BlockBuilder {
         draft: &BlockDraft,
         index: &impl RequestIndex,
         rules: RuleVersion,
-    ) -> io::Result<Option<BuiltBlock>> {
+    ) -> io::Result<Option<(BuiltBlock, StreamChanges)>> {
         let (parent, frontier) = match self.built.get(&draft.parent) {
             Some(parent) => (parent.state.clone(), parent.block.tree.frontier.clone()),
             None if draft.parent == self.head.head => (self.head.clone(), self.frontier.clone()),
@@ -130,7 +138,9 @@ impl BlockBuilder {
         let (ledger_id, timestamp) = (*committee.get_ledger_id(), draft.timestamp);
         let location = EntryLocation { ledger_id, position: first_position, height, timestamp };
         self.roles.refresh_roles(&self.head.registry);
+        let changes = ancestors.iter().rev().filter_map(|it| self.stream_changes.get(&it.hash));
         let mut selection = Selection {
+            streams: StreamEvaluator::new(committee, changes.collect()),
             governance: GovernanceFilter::new(
                 &self.roles,
                 parent.registry.clone(),
@@ -148,12 +158,11 @@ impl BlockBuilder {
             skipped: Vec::new(),
             exclusion_counts: Default::default(),
         };
-        if !selection.select_entries(draft)? {
+        if !selection.select_entries(draft, height)? {
             return Ok(None);
         }
 
-        let Selection { entries, skipped, .. } = selection;
-        let entries: Vec<_> = entries.into_iter().map(Request::strip_hint).collect();
+        let Selection { entries, skipped, streams, .. } = selection;
         let tree = TreeExtension::compute(frontier, height, draft.timestamp, &entries);
         let header = Header {
             height,
@@ -167,9 +176,9 @@ impl BlockBuilder {
         };
         let block = Block { header, inputs: draft.inputs.clone() };
         let state = parent.apply_block(&self.committee, &block, &entries).map(Arc::new);
-        Ok(state.map(|state| BuiltBlock {
-            block: Arc::new(LedgerBlock { block, hash: state.head, entries, skipped, tree }),
-            state,
+        Ok(state.map(|state| {
+            let block = Arc::new(LedgerBlock { block, hash: state.head, entries, skipped, tree });
+            (BuiltBlock { block, state }, streams.changes)
         }))
     }
 
@@ -205,6 +214,13 @@ impl BlockBuilder {
     /// Records that the index holds the committed blocks up to `height`.
     pub(crate) fn release_indexed(&mut self, height: Height) {
         self.unindexed.retain(|block| block.get_header().height > height);
+        self.release_stream_changes();
+    }
+
+    fn release_stream_changes(&mut self) {
+        self.stream_changes.retain(|hash, _| {
+            self.built.contains_key(hash) || self.unindexed.iter().any(|it| it.hash == *hash)
+        });
     }
 
     /// Commits `block`, a certified child of the head that catch-up fetched (D5). Built blocks that
@@ -265,6 +281,7 @@ impl BlockBuilder {
                 self.built.remove(&hash);
             }
         }
+        self.release_stream_changes();
     }
 
     /// Returns the first position that the index may lack.

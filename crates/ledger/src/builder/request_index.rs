@@ -5,11 +5,13 @@ use std::io;
 
 use ahash::AHashMap;
 use kiravale_types::governance::RegistryIndex;
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{Position, PublicKey, Registry, RequestId, RequestKey};
 
+use super::StreamChanges;
 use crate::LedgerBlock;
 
-/// The requests in the committed ledger (R2).
+/// The requests (R2) and the streams (R6) in the committed ledger.
 pub trait RequestIndex {
     /// Returns, for each of `queries`, the entries with its request id. If a query names a member,
     /// those of other members may be missing. A failed look-up is an error, never an empty list.
@@ -18,6 +20,9 @@ pub trait RequestIndex {
     /// Returns [`RequestId::get_link_hash`] of the link to the entry at `position`, which a look-up of
     /// `request_id` has returned. It reads no stored entry, so a damaged one stops no build.
     fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]>;
+
+    /// Returns the state of the stream `id`, or `None` if it does not exist. A failed look-up is an error.
+    fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>>;
 
     /// Returns the result of [`IdQuery::choose_position`] for one query.
     fn find_position(&self, query: IdQuery, registry: &Registry) -> io::Result<Option<Position>> {
@@ -43,6 +48,7 @@ pub struct MemoryIndex {
     entries: AHashMap<RequestId, IdEntries>,
     /// The id and the `after` of the entries of each block, by its first position.
     link_inputs: BTreeMap<Position, Vec<(RequestId, Option<RequestId>)>>,
+    streams: StreamChanges,
 }
 
 impl IdQuery {
@@ -75,6 +81,7 @@ impl MemoryIndex {
         }
         let inputs = block.entries.iter().map(|it| (it.get_key().request_id, it.get_after()));
         self.link_inputs.insert(block.get_first_position(), inputs.collect());
+        self.streams.extend(block.iter_stream_states());
     }
 }
 
@@ -89,5 +96,9 @@ impl RequestIndex for MemoryIndex {
         let (start, inputs) = block.expect("a look-up returned `position`");
         let (request_id, after) = inputs[(position.0 - start.0) as usize];
         Ok(RequestId::new_link(request_id, after).get_link_hash())
+    }
+
+    fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
+        Ok(self.streams.get(id).copied())
     }
 }

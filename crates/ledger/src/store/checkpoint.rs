@@ -14,7 +14,9 @@ use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{ChainState, Committee};
 
 use super::fingerprints::Fingerprint;
-use super::index::{ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor};
+use super::index::{
+    ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor, RunKind,
+};
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::manifest::Manifest;
 use super::shared::Shared;
@@ -59,7 +61,7 @@ pub struct Catalog {
     checkpoint: Checkpoint,
     next_run_id: u64,
     /// A tier has at most one merge, so that a long merge does not hold up the short ones.
-    merging_tiers: Vec<u32>,
+    merging_tiers: Vec<Tier>,
     merge_threads: Vec<JoinHandle<()>>,
     is_discarded: bool,
 }
@@ -106,13 +108,17 @@ impl Checkpoint {
 
     fn decode_format_3(mut content: &[u8]) -> io::Result<Self> {
         let chain_state = Arc::new(ChainState::deserialize_format_3(&mut content)?);
-        let (end_offset, certificate_count, hasher, clients, runs) = decode(content)?;
+        let (end_offset, certificate_count, hasher, clients, runs): (_, _, _, _, Vec<_>) =
+            decode(content)?;
+        let runs = runs.into_iter().map(RunDescriptor::from_format_3).collect();
         Ok(Self { chain_state, end_offset, certificate_count, hasher, clients, runs })
     }
 
     /// Fails unless the runs hold one key for each entry.
     pub fn verify_key_count(&self) -> io::Result<()> {
-        let key_count: u64 = self.runs.iter().map(|run| run.key_count).sum();
+        let key_count: u64 = (self.runs.iter().filter(|run| run.kind == RunKind::Requests))
+            .map(|run| run.key_count)
+            .sum();
         let entry_count = self.chain_state.header.entry_count;
         if key_count != entry_count {
             let message = format!("the request index has {key_count} keys, expected {entry_count}");
@@ -197,10 +203,17 @@ impl Shared {
         let run = (!memtable.keys.is_empty())
             .then(|| self.run_directory.write_memtable(id, memtable).map(Arc::new))
             .transpose()?;
+        let stream_run = match memtable.streams.is_empty() {
+            true => None,
+            false => {
+                let id = self.catalog.lock().allocate_run_id();
+                Some(Arc::new(self.run_directory.write_streams(id, memtable)?))
+            }
+        };
 
         let mut catalog = self.catalog.lock();
         let is_first = catalog.checkpoint.end_offset == 0;
-        let runs: Arc<[_]> = self.state.read().runs.iter().cloned().chain(run).collect();
+        let runs = sort_runs(self.state.read().runs.iter().cloned().chain(run).chain(stream_run));
         let checkpoint = Checkpoint {
             chain_state,
             end_offset: memtable.records.end_offset,
@@ -310,7 +323,7 @@ impl Shared {
         let mut catalog = self.catalog.lock();
         let mut runs = self.state.read().runs.to_vec();
         runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));
-        let runs: Arc<[_]> = runs.into_iter().chain([Arc::new(output)]).collect();
+        let runs = sort_runs(runs.into_iter().chain([Arc::new(output)]));
         let checkpoint = Checkpoint { runs: list_descriptors(&runs), ..catalog.checkpoint.clone() };
         self.store_checkpoint(&mut catalog, checkpoint)?;
         self.state.write().runs = runs;
@@ -337,8 +350,16 @@ fn list_descriptors(runs: &[Arc<Run>]) -> Vec<RunDescriptor> {
     runs.iter().map(|run| run.descriptor).collect()
 }
 
-fn get_tier(run: &Run) -> u32 {
-    run.descriptor.key_count.max(1).ilog(MERGE_WIDTH as u64)
+fn sort_runs(runs: impl Iterator<Item = Arc<Run>>) -> Arc<[Arc<Run>]> {
+    runs.sorted_by_key(|run| run.descriptor.kind).collect()
+}
+
+/// Whether a run holds streams, and the order of magnitude of its key count.
+type Tier = (bool, u32);
+
+fn get_tier(run: &Run) -> Tier {
+    let RunDescriptor { kind, key_count, .. } = run.descriptor;
+    (kind != RunKind::Requests, key_count.max(1).ilog(MERGE_WIDTH as u64))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use kiravale_types::receipt::hash_served_entries;
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{
     CertifiedHead, ChainState, CommitCertificate, Digest, Entry, Header, Position, Request,
     RequestId, RequestKey, merkle,
@@ -253,6 +254,10 @@ impl LedgerReader {
 impl RequestIndex for LedgerReader {
     fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
         self.0.find_entries(queries)
+    }
+
+    fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
+        self.0.find_stream(id)
     }
 
     fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]> {

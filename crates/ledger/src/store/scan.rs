@@ -214,7 +214,8 @@ impl BatchReader {
         thread_count: usize,
     ) -> Self {
         let lane_count = committee.iter_sets().map(Committee::get_size).max().unwrap_or(0) as u64;
-        let lane_bytes = u64::from(MAX_LANE_QUOTA_BYTES) + MAX_REQUEST_BYTES as u64;
+        // With its stream outcome, an entry has less than twice the bytes of its request.
+        let lane_bytes = 2 * u64::from(MAX_LANE_QUOTA_BYTES) + MAX_REQUEST_BYTES as u64;
         Self {
             segments,
             offset: offsets.start,

@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use kiravale_types::encoding::decode;
 use kiravale_types::merkle::{Frontier, Subtree};
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{ChainState, Committee, Digest, Header, Height, Position, RequestId};
 use parking_lot::{Mutex, RwLock};
 
@@ -18,7 +19,8 @@ use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::failure::{UnusableLedger, copy_error};
 use super::index::{
-    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
+    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, RunKind,
+    Tables, search_stream_runs,
 };
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
@@ -95,7 +97,7 @@ pub struct State {
     /// The predecessor of `active`, after its checkpoint is written. It serves only subtree hashes,
     /// so that the proofs of cached entries need no disk reads.
     pub flushed: Option<Arc<Memtable>>,
-    /// The request index of the blocks before the memtables.
+    /// The request index and the streams of the blocks before the memtables, sorted by kind.
     pub runs: Arc<[Arc<Run>]>,
     /// The newest blocks, up to the head, each with the end offset of its commit.
     pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
@@ -255,9 +257,10 @@ impl Shared {
         output: &mut Vec<(IndexKey, Position)>,
     ) -> io::Result<()> {
         let hasher = &self.run_directory.hasher;
-        let hash = hasher.hash_id(id);
+        let hash = hasher.hash_bytes(&id.0);
         self.check_derived(
-            runs.iter().try_for_each(|run| run.find_records(id, hash, hasher, output)),
+            (runs.iter().take_while(|run| run.descriptor.kind == RunKind::Requests))
+                .try_for_each(|run| run.find_records(&id.0, hash, hasher, output)),
         )
     }
 
@@ -292,6 +295,17 @@ impl Shared {
             records.into_iter().map(|it| it.into_iter().map(get_entry).collect()).collect();
         drop(state);
         self.check_derived(entries)
+    }
+
+    /// See [`crate::RequestIndex::find_stream`].
+    pub fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
+        let state = self.state.read();
+        if let Some(stream) = state.search_memtables(|table| table.streams.get(id).copied()) {
+            return Ok(Some(stream));
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        self.check_derived(search_stream_runs(&runs, &self.run_directory.hasher, id))
     }
 
     /// See [`crate::RequestIndex::find_link_hash`].

@@ -8,6 +8,7 @@ use kiravale_ledger::{
 };
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{
     AbortCertificate, Auditor, BlockDraft, ChainState, Committee, Digest, EntryKind, Epoch,
     FaultReport, Handover, Mode, Position, Request, RequestContent, RequestId, Seal, SecretKey,
@@ -263,6 +264,10 @@ fn index_error_is_not_absence() {
     struct FailingIndex;
     impl RequestIndex for FailingIndex {
         fn find_entries(&self, _: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
+            Err(io::Error::other("unreadable"))
+        }
+
+        fn find_stream(&self, _: &StreamId) -> io::Result<Option<StreamState>> {
             Err(io::Error::other("unreadable"))
         }
 

@@ -18,6 +18,7 @@ mod repair;
 mod replaced_directories;
 mod retention;
 mod store;
+mod streams;
 mod support;
 mod tampering;
 mod trade_index;

@@ -224,6 +224,9 @@ impl Request {
     /// Like [`Request::parse`], but accepts a hint, and no stream outcome other than `Pending`.
     pub fn parse_submission(mut bytes: Bytes) -> Result<Self, RequestError> {
         let request = Self::parse_submission_prefix(&mut bytes)?;
+        if request.has_updates() {
+            return Err(RequestError::Version(STREAM_VERSION));
+        }
         check_end(&bytes).map(|()| request)
     }
 
@@ -242,8 +245,7 @@ impl Request {
 
     fn check_pending(self) -> Result<Self, RequestError> {
         match self.get_stream_outcome() {
-            None => Ok(self),
-            Some(StreamOutcome::Pending) => Err(RequestError::Version(STREAM_VERSION)),
+            None | Some(StreamOutcome::Pending) => Ok(self),
             Some(_) => Err(RequestError::Field("outcome")),
         }
     }

@@ -5,14 +5,31 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::{EntryKind, Request, RequestError, SIGNATURE_BYTES, STREAM_VERSION};
+use super::{
+    EntryKind, Envelope, Request, RequestContent, RequestError, RequestKey, SIGNATURE_BYTES,
+    STREAM_VERSION,
+};
 use crate::stream::{
     EnvelopeUpdate, StreamError, StreamId, StreamOutcome, StreamRejection, StreamState,
-    read_updates,
+    StreamUpdate, read_updates,
 };
-use crate::{Digest, Entry, MemberId, Position};
+use crate::{Committee, Digest, Entry, MemberId, Position, SecretKey};
 
 impl Request {
+    /// Like [`Request::sign`], with `updates`, which may be empty.
+    pub fn sign_updates(
+        committee: &Committee,
+        key: &SecretKey,
+        content: &RequestContent,
+        updates: &[StreamUpdate],
+    ) -> Result<Self, StreamError> {
+        let mut envelope =
+            Envelope::new(*committee.get_ledger_id(), key.get_public_key(), content)?;
+        let request_key = RequestKey { client: envelope.client, request_id: content.request_id };
+        envelope.streams = StreamUpdate::resolve_all(updates, committee, &request_key)?;
+        Ok(Self::assemble(&envelope, &key.sign(&envelope.get_signing_message()), &content.payload)?)
+    }
+
     /// Returns whether the envelope has stream updates.
     pub fn has_updates(&self) -> bool {
         usize::from(self.payload_offset - self.envelope_length) > SIGNATURE_BYTES
@@ -70,18 +87,12 @@ impl Request {
         &self,
         position: Position,
     ) -> impl Iterator<Item = (StreamId, StreamState)> {
-        let (last_writer, effects) = match self.get_stream_outcome() {
+        let (writer, effects) = match self.get_stream_outcome() {
             Some(StreamOutcome::Applied(applied)) => (applied.writer, applied.updates),
             _ => Default::default(),
         };
         effects.into_iter().zip(self.iter_updates()).map(move |(effect, update)| {
-            let writers = update.next_writers.unwrap_or(effect.previous_writers);
-            let state = StreamState {
-                version: effect.version,
-                last_position: position,
-                last_writer,
-                writers,
-            };
+            let state = effect.build_state(&update, writer, position);
             (update.compute_stream_id(&self.get_ledger_id()), state)
         })
     }

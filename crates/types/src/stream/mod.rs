@@ -18,8 +18,8 @@ pub use update::{EnvelopeUpdate, StreamId};
 pub(crate) use update::{NAME_PROOF_DOMAIN, encode_name_statement, read_updates};
 pub use writers::{MemberList, WriterSet};
 
-use crate::TradeIdError;
 use crate::limits::{MAX_STREAM_UPDATE_COUNT, MAX_STREAM_WRITER_COUNT};
+use crate::{RequestError, TradeIdError};
 
 /// Why stream updates cannot be signed or decoded.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -35,8 +35,12 @@ pub enum StreamError {
     WriterList,
     #[error("a record updates {0} streams, expected 1 to {MAX_STREAM_UPDATE_COUNT}")]
     UpdateCount(usize),
+    #[error("a record updates the stream {0:?} twice")]
+    RepeatedName(Box<str>),
     #[error("expected each stream once, in increasing order of stream id")]
     UpdateOrder,
     #[error("expected a name_proof exactly if an update can create a stream without an owner")]
     NameProof,
+    #[error(transparent)]
+    Request(#[from] RequestError),
 }

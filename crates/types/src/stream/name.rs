@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
 
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -15,7 +16,7 @@ use crate::signed::frame_message;
 use crate::{Committee, Digest, MemberId, RequestKey, SecretKey, StreamVersion, check_trade_id};
 
 /// The update of one stream by a record.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StreamUpdate {
     /// `NAME`, which any member that knows it can create, or `@MEMBER/NAME`, which only that member can.
@@ -30,7 +31,7 @@ pub struct StreamUpdate {
 
 /// A [`WriterSet`] with names. In JSON it is `"nobody"`, `"anyone"` or an array, and in text the names
 /// are separated by commas.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
 #[serde(
     rename_all = "snake_case",
     expecting = "expected \"anyone\", \"nobody\" or an array of names"
@@ -68,26 +69,37 @@ impl StreamUpdate {
         Self { writers: Some(writers), ..self }
     }
 
+    /// Fails exactly if [`StreamUpdate::resolve_all`] does, and derives no key.
+    pub fn check_all(updates: &[Self], committee: &Committee) -> Result<(), StreamError> {
+        if updates.len() > MAX_STREAM_UPDATE_COUNT {
+            return Err(StreamError::UpdateCount(updates.len()));
+        }
+        for (index, Self { name, writers, .. }) in updates.iter().enumerate() {
+            split_name(name, committee)?;
+            writers.as_ref().map(|writers| writers.resolve_names(committee)).transpose()?;
+            if updates[..index].iter().any(|earlier| earlier.name == *name) {
+                return Err(StreamError::RepeatedName(name[..].into()));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns [`crate::Envelope::streams`] for the `updates` of the request with the key `request`.
     pub fn resolve_all(
         updates: &[Self],
         committee: &Committee,
         request: &RequestKey,
     ) -> Result<Vec<EnvelopeUpdate>, StreamError> {
-        if updates.len() > MAX_STREAM_UPDATE_COUNT {
-            return Err(StreamError::UpdateCount(updates.len()));
-        }
+        Self::check_all(updates, committee)?;
         let resolve_update = |update: &Self| {
             let key = StreamKey::resolve_name(&update.name, committee)?;
             let writers = update.writers.as_ref().map(|it| it.resolve_names(committee));
             let version = update.expected_version.map(StreamVersion);
             Ok((key.id, key.build_update(request, version, writers.transpose()?)))
         };
-        let mut resolved = updates.iter().map(resolve_update).collect::<Result<Vec<_>, _>>()?;
+        let mut resolved =
+            updates.iter().map(resolve_update).collect::<Result<Vec<_>, StreamError>>()?;
         resolved.sort_unstable_by_key(|&(id, _)| id);
-        if resolved.windows(2).any(|pair| pair[0].0 == pair[1].0) {
-            return Err(StreamError::UpdateOrder);
-        }
         Ok(resolved.into_iter().map(|(_, update)| update).collect())
     }
 }
@@ -161,17 +173,7 @@ impl StreamKey {
     /// Derives the key of `NAME` or `@MEMBER/NAME`. `NAME` follows the rule for trade ids, so that two
     /// spellings that look alike are not two streams.
     pub fn resolve_name(text: &str, committee: &Committee) -> Result<Self, StreamError> {
-        let (owner, name) = match text.strip_prefix('@') {
-            None => (None, text),
-            // A member's name may contain a slash. With the lowest id, a later member changes no meaning.
-            Some(path) => (committee.iter_sets().flat_map(Committee::get_validators))
-                .filter_map(|it| {
-                    Some((Some(it.id), path.strip_prefix(&it.name)?.strip_prefix('/')?))
-                })
-                .min()
-                .ok_or_else(|| StreamError::Owner(text.into()))?,
-        };
-        check_trade_id(name).map_err(StreamError::Name)?;
+        let (owner, name) = split_name(text, committee)?;
         Ok(Self::derive(committee.get_ledger_id(), owner, name))
     }
 
@@ -196,4 +198,20 @@ impl StreamKey {
         });
         EnvelopeUpdate { name_proof, ..update }
     }
+}
+
+fn split_name<'a>(
+    text: &'a str,
+    committee: &Committee,
+) -> Result<(Option<MemberId>, &'a str), StreamError> {
+    let (owner, name) = match text.strip_prefix('@') {
+        None => (None, text),
+        // A member's name may contain a slash. With the lowest id, a later member changes no meaning.
+        Some(path) => (committee.iter_sets().flat_map(Committee::get_validators))
+            .filter_map(|it| Some((Some(it.id), path.strip_prefix(&it.name)?.strip_prefix('/')?)))
+            .min()
+            .ok_or_else(|| StreamError::Owner(text.into()))?,
+    };
+    check_trade_id(name).map_err(StreamError::Name)?;
+    Ok((owner, name))
 }

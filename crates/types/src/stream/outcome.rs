@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::WriterSet;
+use super::{EnvelopeUpdate, WriterSet};
 use crate::{MemberId, Position, StreamVersion};
 
 /// The part of a request with updates that validators fill in. Its leaf covers it.
@@ -95,6 +95,19 @@ impl StreamOutcome {
             Self::Applied(applied) => applied.updates.len() == update_count,
             Self::Rejected(rejection) => usize::from(rejection.update_index) < update_count,
         }
+    }
+}
+
+impl AppliedUpdate {
+    /// Returns the state after this effect of `update`, in the record of `writer` at `position`.
+    pub fn build_state(
+        &self,
+        update: &EnvelopeUpdate,
+        writer: MemberId,
+        position: Position,
+    ) -> StreamState {
+        let writers = update.next_writers.unwrap_or(self.previous_writers);
+        StreamState { version: self.version, last_position: position, last_writer: writer, writers }
     }
 }
 

@@ -4,6 +4,7 @@ use kiravale_types::{Position, RequestId};
 
 use super::{ClientTable, IndexKey, TableRecords};
 use crate::LedgerBlock;
+use crate::builder::StreamChanges;
 use crate::position_table::{PositionTable, ShortHasher};
 use crate::prefetch::CHUNK_LENGTH;
 use crate::store::scan::ScanStart;
@@ -13,6 +14,7 @@ pub struct Memtable {
     pub records: TableRecords,
     /// The key of each entry.
     pub keys: Vec<IndexKey>,
+    pub streams: StreamChanges,
     positions: PositionTable,
     hasher: ShortHasher,
 }
@@ -23,6 +25,7 @@ impl Memtable {
         Self {
             records: TableRecords::new(start, entry_capacity),
             keys: Vec::with_capacity(entry_capacity),
+            streams: StreamChanges::new(),
             positions: PositionTable::with_capacity(entry_capacity),
             hasher: ShortHasher::default(),
         }
@@ -30,6 +33,7 @@ impl Memtable {
 
     pub fn append_block(&mut self, block: &LedgerBlock, clients: &mut ClientTable) {
         self.records.append_block(block);
+        self.streams.extend(block.iter_stream_states());
         let mut position = block.get_first_position().0;
         for entries in block.entries.chunks(CHUNK_LENGTH) {
             let first_index = self.keys.len();

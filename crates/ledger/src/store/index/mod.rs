@@ -5,6 +5,7 @@ mod clients;
 mod memtable;
 mod records;
 mod run;
+mod streams;
 mod tables;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +15,8 @@ pub use memtable::Memtable;
 pub use records::TableRecords;
 #[cfg(feature = "fault-injection")]
 pub use run::edit_runs;
-pub use run::{KeyHasher, MERGE_STEP_KEY_COUNT, Run, RunDescriptor, RunDirectory};
+pub use run::{KeyHasher, MERGE_STEP_KEY_COUNT, Run, RunDescriptor, RunDirectory, RunKind};
+pub use streams::search_stream_runs;
 pub use tables::Tables;
 
 /// A request key whose client is replaced by its number in the [`ClientTable`].

@@ -1,4 +1,5 @@
-//! An immutable part of the request index (R2): a static hash table with a blocked Bloom filter.
+//! An immutable part of the request index (R2) or of the streams (R6): a static hash table with a
+//! blocked Bloom filter.
 //!
 //! Records are sorted by a keyed hash, so runs merge sequentially, and a key's page and filter
 //! block follow from its hash without any index in memory. `journal/deduplication-index.md` has
@@ -12,10 +13,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::{Position, RequestId};
+use itertools::Itertools;
+use kiravale_types::Position;
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
+use super::streams::StreamRecord;
 use super::{IndexKey, Memtable};
 use crate::store::fingerprints::{Fingerprint, read_fingerprints};
 use crate::store::layout::new_damage_error;
@@ -26,14 +29,13 @@ use crate::{Disk, FileSystem, StorageKey};
 const BUCKET_SIZE: u64 = 32;
 /// A full page overflows into the next one.
 const PAGE_CAPACITY: usize = 36;
-const PAGE_BYTES: usize =
-    size_of::<u32>() + PAGE_CAPACITY * (size_of::<IndexKey>() + size_of::<Position>());
 const FILTER_BLOCK_BYTES: usize = 60;
 const FILTER_PROBE_COUNT: usize = 8;
 const PAGES_PER_READ: u64 = 128;
 /// A merge reports its progress after this many keys.
 pub const MERGE_STEP_KEY_COUNT: u64 = 4096;
 const KEYS_EXTENSION: &str = "keys";
+const STREAMS_EXTENSION: &str = "streams";
 const FILTER_EXTENSION: &str = "filter";
 
 /// A secret hash function, so that a client cannot choose ids that share a bucket.
@@ -48,6 +50,28 @@ pub struct RunDescriptor {
     page_count: u64,
     /// Part of the MAC keys. A crash or a rebuild reuses an id for a run with other records.
     nonce: [u8; 16],
+    pub kind: RunKind,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum RunKind {
+    Requests,
+    /// It holds the highest `last_position` of the run.
+    Streams(Position),
+}
+
+/// The record of one [`RunKind`].
+pub trait RunRecord: Copy + BorshSerialize + BorshDeserialize {
+    const MAX_BYTES: usize;
+    const PAGE_BYTES: usize = size_of::<u32>() + PAGE_CAPACITY * Self::MAX_BYTES;
+
+    /// Returns the bytes by which it is looked up.
+    fn get_key(&self) -> &[u8];
+
+    /// Returns the record that replaces both in a merge, or `None` if both stay.
+    fn coalesce_records(self, _next: Self) -> Option<Self> {
+        None
+    }
 }
 
 /// Creates, opens and deletes runs.
@@ -76,15 +100,23 @@ pub struct Run {
 #[repr(align(64))]
 struct FilterBlock([u8; FILTER_BLOCK_BYTES]);
 
-type Page = Vec<(IndexKey, Position)>;
-type HashedRecord = (u64, IndexKey, Position);
+type RequestRecord = (IndexKey, Position);
 
 /// Reads a run in hash order.
-struct RunCursor<'a> {
+struct RunCursor<'a, Record> {
     run: &'a Run,
     next_page: u64,
     /// Empty only at the end of the run.
-    records: VecDeque<HashedRecord>,
+    records: VecDeque<(u64, Record)>,
+}
+
+impl RunRecord for RequestRecord {
+    const MAX_BYTES: usize = size_of::<IndexKey>() + size_of::<Position>();
+
+    /// The records of one id have one hash, whichever keys signed them (R2).
+    fn get_key(&self) -> &[u8] {
+        &self.0.request_id.0
+    }
 }
 
 impl KeyHasher {
@@ -92,13 +124,8 @@ impl KeyHasher {
         Self(rand::random())
     }
 
-    pub fn hash_key(&self, key: &IndexKey) -> u64 {
-        self.hash_id(&key.request_id)
-    }
-
-    /// The records of one id have one hash, whichever keys signed them (R2).
-    pub fn hash_id(&self, id: &RequestId) -> u64 {
-        SipHasher13::new_with_key(&self.0).hash(&id.0)
+    pub fn hash_bytes(&self, key: &[u8]) -> u64 {
+        SipHasher13::new_with_key(&self.0).hash(key)
     }
 }
 
@@ -122,29 +149,54 @@ impl RunDirectory {
     /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
     pub fn write_memtable(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
         let positions = (memtable.records.parent.entry_count..).map(Position);
-        let mut records: Vec<_> = memtable
-            .keys
-            .iter()
-            .zip(positions)
-            .map(|(key, position)| (self.hasher.hash_key(key), *key, position))
-            .collect();
-        records.sort_unstable_by_key(|record| record.0);
-        self.write_run(id, records.len() as u64, records.into_iter().map(Ok))
+        self.write_records(id, RunKind::Requests, memtable.keys.iter().copied().zip(positions))
     }
 
-    /// Durably writes the union of `inputs` as run `id`. It calls `handle_step` after each
-    /// [`MERGE_STEP_KEY_COUNT`] keys.
+    pub(super) fn write_records<Record: RunRecord>(
+        &self,
+        id: u64,
+        kind: RunKind,
+        records: impl Iterator<Item = Record>,
+    ) -> io::Result<Run> {
+        let mut records =
+            Vec::from_iter(records.map(|it| (self.hasher.hash_bytes(it.get_key()), it)));
+        records.sort_unstable_by_key(|record| record.0);
+        self.write_run(id, kind, records.len() as u64, records.into_iter().map(Ok))
+    }
+
+    /// Durably writes the union of `inputs`, which all hold requests or all streams, as run `id`. It
+    /// calls `handle_step` after each [`MERGE_STEP_KEY_COUNT`] keys.
     pub fn merge_runs(
         &self,
         id: u64,
         inputs: &[Arc<Run>],
         mut handle_step: impl FnMut() -> io::Result<()>,
     ) -> io::Result<Run> {
-        let cursors = inputs.iter().map(|run| RunCursor::new(run, &self.hasher));
+        let kind = inputs.iter().map(|run| run.descriptor.kind).max().expect("a merge has inputs");
+        if kind == RunKind::Requests {
+            let key_count = inputs.iter().map(|run| run.descriptor.key_count).sum();
+            let records = self.merge_records::<RequestRecord>(inputs, 1, handle_step)?;
+            return self.write_run(id, kind, key_count, records);
+        }
+        // The layout depends on the number of distinct streams, so a first pass counts them.
+        let records = self.merge_records::<StreamRecord>(inputs, 2, &mut handle_step)?;
+        let key_count = records.process_results(|records| records.count() as u64)?;
+        let records = self.merge_records::<StreamRecord>(inputs, 2, handle_step)?;
+        self.write_run(id, kind, key_count, records)
+    }
+
+    /// Returns one of `pass_count` passes, which share the calls of `handle_step`, in hash order.
+    fn merge_records<Record: RunRecord>(
+        &self,
+        inputs: &[Arc<Run>],
+        pass_count: u64,
+        mut handle_step: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(u64, Record)>>> {
+        let cursors = inputs.iter().map(|run| RunCursor::<Record>::new(run, &self.hasher));
         let mut cursors = cursors.collect::<io::Result<Vec<_>>>()?;
         cursors.retain(|cursor| !cursor.records.is_empty());
         let mut hashes: Vec<_> = cursors.iter().map(|cursor| cursor.records[0].0).collect();
-        let records = (1..).map_while(|key_count: u64| {
+        let records = (1..).map_while(move |key_count: u64| {
             let (index, _) = hashes.iter().enumerate().min_by_key(|(_, hash)| **hash)?;
             let record = cursors[index].records.pop_front()?;
             let mut result = cursors[index].refill_records(&self.hasher);
@@ -152,17 +204,24 @@ impl RunDirectory {
                 Some(next) => hashes[index] = next.0,
                 None => drop((cursors.swap_remove(index), hashes.swap_remove(index))),
             }
-            if key_count.is_multiple_of(MERGE_STEP_KEY_COUNT) {
+            if key_count.is_multiple_of(pass_count * MERGE_STEP_KEY_COUNT) {
                 result = result.and_then(|()| handle_step());
             }
             Some(result.map(|()| record))
         });
-        self.write_run(id, inputs.iter().map(|run| run.descriptor.key_count).sum(), records)
+        Ok(records.coalesce(|first, second| {
+            if let (Ok((hash, record)), Ok((_, next))) = (&first, &second)
+                && let Some(record) = record.coalesce_records(*next)
+            {
+                return Ok(Ok((*hash, record)));
+            }
+            Err((first, second))
+        }))
     }
 
     pub fn remove_run(&self, id: u64) -> io::Result<()> {
-        self.disk.remove_file(&self.get_path(id, KEYS_EXTENSION))?;
-        self.disk.remove_file(&self.get_path(id, FILTER_EXTENSION))
+        let mut extensions = [KEYS_EXTENSION, STREAMS_EXTENSION, FILTER_EXTENSION].into_iter();
+        extensions.try_for_each(|extension| self.disk.remove_file(&self.get_path(id, extension)))
     }
 
     /// Removes the runs that a crash left behind.
@@ -183,7 +242,7 @@ impl RunDirectory {
     /// Returns the files of the pages and of the filter.
     fn open_files(
         &self,
-        RunDescriptor { id, nonce, .. }: &RunDescriptor,
+        RunDescriptor { id, nonce, kind, .. }: &RunDescriptor,
         open: impl Fn(&Path, usize) -> io::Result<RecordFile>,
     ) -> io::Result<[RecordFile; 2]> {
         let open_file = |extension, content_bytes| {
@@ -191,24 +250,29 @@ impl RunDirectory {
             open(&self.get_path(*id, extension), content_bytes).map(|file| file.with_key(key))
         };
         Ok([
-            open_file(KEYS_EXTENSION, PAGE_BYTES)?,
+            match kind {
+                RunKind::Requests => open_file(KEYS_EXTENSION, RequestRecord::PAGE_BYTES)?,
+                RunKind::Streams(_) => open_file(STREAMS_EXTENSION, StreamRecord::PAGE_BYTES)?,
+            },
             open_file(FILTER_EXTENSION, FILTER_BLOCK_BYTES)?,
         ])
     }
 
-    fn write_run(
+    fn write_run<Record: RunRecord>(
         &self,
         id: u64,
+        kind: RunKind,
         key_count: u64,
-        records: impl Iterator<Item = io::Result<HashedRecord>>,
+        records: impl Iterator<Item = io::Result<(u64, Record)>>,
     ) -> io::Result<Run> {
-        let mut descriptor = RunDescriptor { id, key_count, page_count: 0, nonce: rand::random() };
+        let mut descriptor =
+            RunDescriptor { id, key_count, page_count: 0, nonce: rand::random(), kind };
         let [page_file, filter_file] =
             self.open_files(&descriptor, |path, size| RecordFile::open(&self.disk, path, size))?;
         let (mut pages, mut filter) = (page_file.new_writer(0), filter_file.new_writer(0));
-        let (mut page, mut block) = (Page::new(), FilterBlock::EMPTY);
+        let (mut page, mut block) = (Vec::new(), FilterBlock::EMPTY);
         // Writes the blocks and pages before `bucket`, and a page that is full.
-        let mut advance_to = |bucket: u64, page: &mut Page, block: &mut FilterBlock| {
+        let mut advance_to = |bucket: u64, page: &mut Vec<Record>, block: &mut FilterBlock| {
             while filter.get_next_index() < bucket {
                 filter.push_value(&std::mem::replace(block, FilterBlock::EMPTY))?;
             }
@@ -219,9 +283,9 @@ impl RunDirectory {
             io::Result::Ok(())
         };
         for record in records {
-            let (hash, key, position) = record?;
+            let (hash, record) = record?;
             advance_to(descriptor.find_bucket(hash), &mut page, &mut block)?;
-            page.push((key, position));
+            page.push(record);
             block.insert_hash(hash);
         }
         advance_to(descriptor.get_bucket_count(), &mut page, &mut block)?;
@@ -240,14 +304,13 @@ impl RunDirectory {
 }
 
 impl Run {
-    /// Appends the key and the position of every entry with `id` to `output`. `hash` is
-    /// the hash of `id` under `hasher`.
-    pub fn find_records(
+    /// Appends every record with `key` to `output`. `hash` is the hash of `key` under `hasher`.
+    pub fn find_records<Record: RunRecord>(
         &self,
-        id: &RequestId,
+        key: &[u8],
         hash: u64,
         hasher: &KeyHasher,
-        output: &mut Vec<(IndexKey, Position)>,
+        output: &mut Vec<Record>,
     ) -> io::Result<()> {
         let bucket = self.descriptor.find_bucket(hash);
         let may_contain = match &self.resident_filter {
@@ -258,9 +321,12 @@ impl Run {
             return Ok(());
         }
         for index in bucket..self.descriptor.page_count {
-            let page: Page = self.pages.read_value(index)?;
-            output.extend(page.iter().filter(|(key, _)| key.request_id == *id));
-            if page.get(PAGE_CAPACITY - 1).is_none_or(|last| hasher.hash_key(&last.0) > hash) {
+            let page: Vec<Record> = self.pages.read_value(index)?;
+            output.extend(page.iter().filter(|record| record.get_key() == key));
+            if page
+                .get(PAGE_CAPACITY - 1)
+                .is_none_or(|last| hasher.hash_bytes(last.get_key()) > hash)
+            {
                 break;
             }
         }
@@ -288,6 +354,10 @@ impl Run {
 }
 
 impl RunDescriptor {
+    pub fn from_format_3((id, key_count, page_count, nonce): (u64, u64, u64, [u8; 16])) -> Self {
+        Self { id, key_count, page_count, nonce, kind: RunKind::Requests }
+    }
+
     fn get_bucket_count(&self) -> u64 {
         self.key_count.div_ceil(BUCKET_SIZE).max(1)
     }
@@ -318,7 +388,7 @@ impl FilterBlock {
     }
 }
 
-impl<'a> RunCursor<'a> {
+impl<'a, Record: RunRecord> RunCursor<'a, Record> {
     fn new(run: &'a Run, hasher: &KeyHasher) -> io::Result<Self> {
         let mut cursor = Self { run, next_page: 0, records: VecDeque::new() };
         cursor.refill_records(hasher)?;
@@ -329,10 +399,11 @@ impl<'a> RunCursor<'a> {
         let page_count = self.run.descriptor.page_count;
         while self.records.is_empty() && self.next_page < page_count {
             let end = page_count.min(self.next_page + PAGES_PER_READ);
-            let records = self.run.pages.read_values::<Page>(self.next_page..end)?.into_iter();
+            let records =
+                self.run.pages.read_values::<Vec<Record>>(self.next_page..end)?.into_iter();
             let records = records.flatten();
             self.records
-                .extend(records.map(|(key, position)| (hasher.hash_key(&key), key, position)));
+                .extend(records.map(|record| (hasher.hash_bytes(record.get_key()), record)));
             self.next_page = end;
         }
         Ok(())
@@ -350,9 +421,10 @@ pub fn edit_runs(
     for name in disk.list_files(directory)?.iter().filter(|name| name.ends_with(KEYS_EXTENSION)) {
         // A running validator may have merged the run meanwhile.
         let Ok(mut bytes) = std::fs::read(directory.join(name)) else { continue };
-        for record in bytes.as_chunks_mut::<{ PAGE_BYTES + crate::MAC_BYTES }>().0 {
-            let page = Page::deserialize(&mut &record[..])?.into_iter();
-            let page: Page = page.filter_map(|(key, at)| Some((key, edit_position(at)?))).collect();
+        for record in bytes.as_chunks_mut::<{ RequestRecord::PAGE_BYTES + crate::MAC_BYTES }>().0 {
+            let page = Vec::<RequestRecord>::deserialize(&mut &record[..])?.into_iter();
+            let page: Vec<_> =
+                page.filter_map(|(key, at)| Some((key, edit_position(at)?))).collect();
             page.serialize(&mut &mut record[..])?;
         }
         disk.open_random_access(&directory.join(name))?.write_at(&bytes, 0)?;

@@ -1,0 +1,53 @@
+//! The state of the streams (R6). A run holds the state of each stream that some blocks changed, so a
+//! stream may be in several runs, and its newest state counts.
+
+use std::io;
+use std::sync::Arc;
+
+use kiravale_types::Position;
+use kiravale_types::stream::{StreamId, StreamState};
+
+use super::run::{RunKind, RunRecord};
+use super::{KeyHasher, Memtable, Run, RunDirectory};
+
+pub(super) type StreamRecord = (StreamId, StreamState);
+
+impl RunRecord for StreamRecord {
+    const MAX_BYTES: usize = size_of::<StreamId>() + StreamState::MAX_BYTES;
+
+    fn get_key(&self) -> &[u8] {
+        &self.0.0
+    }
+
+    fn coalesce_records(self, next: Self) -> Option<Self> {
+        (self.0 == next.0).then(|| std::cmp::max_by_key(self, next, |record| record.1.version))
+    }
+}
+
+impl RunDirectory {
+    /// Durably writes the streams of `memtable`, which has at least one, as run `id`.
+    pub fn write_streams(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
+        let max_position = memtable.streams.values().map(|state| state.last_position).max();
+        let records = memtable.streams.iter().map(|(&id, &state)| (id, state));
+        self.write_records(id, RunKind::Streams(max_position.unwrap_or_default()), records)
+    }
+}
+
+/// Returns the newest state of the stream `id` in `runs`, which are sorted by kind.
+pub fn search_stream_runs(
+    runs: &[Arc<Run>],
+    hasher: &KeyHasher,
+    id: &StreamId,
+) -> io::Result<Option<StreamState>> {
+    let (hash, mut records) = (hasher.hash_bytes(&id.0), Vec::<StreamRecord>::new());
+    for run in runs.iter().rev() {
+        let may_be_newer = |max: Position| records.iter().all(|it| it.1.last_position < max);
+        match run.descriptor.kind {
+            RunKind::Streams(max_position) if may_be_newer(max_position) => {
+                run.find_records(&id.0, hash, hasher, &mut records)?
+            }
+            _ => break,
+        }
+    }
+    Ok(records.into_iter().map(|(_, state)| state).max_by_key(|state| state.version))
+}

@@ -1,0 +1,282 @@
+//! R6, and the stream state on disk.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kiravale_ledger::{Ledger, LedgerBlock, RequestIndex, SkipReason};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::stream::{StreamCondition, StreamKey, StreamUpdate, Writers};
+use kiravale_types::{
+    Batch, BatchHeader, EntryKind, MemberId, Position, Request, RequestContent, RequestId,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::*;
+
+/// The version, last position, last writer and writers of each stream, by name.
+#[derive(Default)]
+struct Model {
+    streams: HashMap<String, (u64, Position, MemberId, Writers)>,
+    reasons: Vec<StreamCondition>,
+    request_count: u128,
+}
+
+fn sign_updates(client_index: usize, number: u128, updates: &[StreamUpdate]) -> Request {
+    CONSORTIUM.sign_updates(client_index, &TestConsortium::build_content(number, b"data"), updates)
+}
+
+fn resolve_name(name: &str) -> StreamKey {
+    StreamKey::resolve_name(name, &CONSORTIUM.committee).unwrap()
+}
+
+fn commit_requests(test: &mut TestLedger, requests: &[Request]) -> Arc<LedgerBlock> {
+    let draft = build_draft(&test.ledger.get_chain_state(), requests);
+    let state = test.ledger.build(&draft).unwrap().unwrap();
+    test.blocks.extend(test.ledger.commit(&certify_state(&state)).unwrap());
+    test.blocks.last().unwrap().clone()
+}
+
+impl Model {
+    fn draw_request(&mut self, random: &mut StdRng) -> (usize, Vec<StreamUpdate>, Request) {
+        let count = random.random_range(1..=2);
+        let names = HashSet::<String>::from_iter((0..count).map(|_| {
+            let owner = ["", "@member-0/"][random.random_range(0..2)];
+            format!("{owner}{}", random.random_range(0..5 + self.request_count / 8))
+        }));
+        let mut updates = Vec::from_iter(names.into_iter().map(StreamUpdate::new));
+        updates.sort_by_key(|update| resolve_name(&update.name).get_id());
+        for update in &mut updates {
+            let version = self.streams.get(&update.name).map_or(0, |stream| stream.0);
+            update.expected_version =
+                [None, None, Some(version), Some(version), Some(1)][random.random_range(0..5)];
+            update.writers = match random.random_range(0..12) {
+                0 => Some(Writers::Nobody),
+                1..5 => Some(Writers::Anyone),
+                5 => Some(Writers::from_names(["member-1", "member-0"])),
+                6 => Some(Writers::from_names(["member-0", "member-2", "member-1"])),
+                _ => None,
+            };
+        }
+        self.request_count += 1;
+        let client_index = random.random_range(0..CLIENT_COUNT);
+        let request = sign_updates(client_index, self.request_count, &updates);
+        (client_index, updates, request)
+    }
+
+    fn find_failure(&self, member: &String, update: &StreamUpdate) -> Option<StreamCondition> {
+        let stream = self.streams.get(&update.name);
+        if update.expected_version.is_some_and(|it| it != stream.map_or(0, |stream| stream.0)) {
+            return Some(StreamCondition::Version);
+        }
+        let Some((.., writers)) = stream else {
+            let is_foreign = update.name.starts_with('@') && member != "member-0";
+            return is_foreign.then_some(StreamCondition::Owner);
+        };
+        let is_change =
+            ![None, Some(writers), Some(&Writers::Nobody)].contains(&update.writers.as_ref());
+        let is_allowed = match writers {
+            Writers::Members(names) if is_change => names[0] == *member,
+            Writers::Members(names) => names.contains(member),
+            writers => *writers == Writers::Anyone,
+        };
+        (!is_allowed).then_some(StreamCondition::Writer)
+    }
+
+    /// Returns the index of the first update that fails, the reason, and the stream's last position.
+    fn apply_updates(
+        &mut self,
+        client_index: usize,
+        updates: &[StreamUpdate],
+        position: Position,
+    ) -> Option<(u8, StreamCondition, Option<Position>)> {
+        let (member, id) = (format!("member-{client_index}"), MemberId(client_index as u16));
+        for (index, update) in (0..).zip(updates) {
+            if let Some(reason) = self.find_failure(&member, update) {
+                self.reasons.push(reason);
+                return Some((index, reason, self.streams.get(&update.name).map(|it| it.1)));
+            }
+        }
+        for update in updates {
+            let created = (0, position, id, Writers::from_names([&member]));
+            let (version, _, _, writers) = self.streams.remove(&update.name).unwrap_or(created);
+            let writers = update.writers.clone().unwrap_or(writers);
+            self.streams.insert(update.name.clone(), (version + 1, position, id, writers));
+        }
+        None
+    }
+
+    /// Commits blocks in chains of three. Each has an abandoned sibling, and a commit is appended only
+    /// after the next chain is built.
+    fn commit_chains(&mut self, test: &mut TestLedger, seed: u64, chain_count: usize) {
+        let (random, first_index) = (&mut StdRng::seed_from_u64(seed), test.blocks.len());
+        let (mut expected, mut commits) =
+            (Vec::new(), Vec::<kiravale_ledger::PendingCommit>::new());
+        let mut state = test.ledger.get_chain_state();
+        for _ in 0..chain_count {
+            for _ in 0..3 {
+                let sibling = [(); 2].map(|()| self.draw_request(random).2);
+                test.ledger.build(&build_draft(&state, &sibling)).unwrap().unwrap();
+                let requests =
+                    Vec::from_iter((state.header.entry_count..).take(4).map(|position| {
+                        let (client_index, updates, request) = self.draw_request(random);
+                        expected.push(self.apply_updates(
+                            client_index,
+                            &updates,
+                            Position(position),
+                        ));
+                        request
+                    }));
+                state = test.ledger.build(&build_draft(&state, &requests)).unwrap().unwrap();
+            }
+            test.blocks.extend(commits.drain(..).flat_map(|it| it.append_blocks().unwrap().blocks));
+            commits.extend(test.ledger.start_commit(&certify_state(&state)).unwrap());
+        }
+        test.blocks.extend(commits.drain(..).flat_map(|it| it.append_blocks().unwrap().blocks));
+        let entries = test.blocks[first_index..].iter().flat_map(|block| &block.entries);
+        let outcomes = entries.map(|entry| {
+            entry.get_rejection().map(|it| (it.update_index, it.reason, it.last_position))
+        });
+        assert_eq!(Vec::from_iter(outcomes), expected, "seed {seed}");
+    }
+
+    /// Fails if a look-up fails, and panics if it is wrong.
+    fn compare_states(&self, ledger: &Ledger) -> std::io::Result<()> {
+        let reader = ledger.get_reader();
+        for (name, expected) in &self.streams {
+            let state = reader.find_stream(&resolve_name(name).get_id())?.unwrap();
+            let writers = Writers::describe_set(&state.writers, &CONSORTIUM.committee);
+            assert_eq!(
+                (state.version.0, state.last_position, state.last_writer, writers),
+                *expected
+            );
+        }
+        assert_eq!(reader.find_stream(&resolve_name("absent").get_id())?, None);
+        Ok(())
+    }
+}
+
+#[test]
+fn outcomes_follow_the_model_across_forks_merges_restarts_and_imports() {
+    for seed in 0..3 {
+        let (mut model, mut test) = (Model::default(), TestLedger::new(0));
+        for round in 0..3 {
+            model.commit_chains(&mut test, 3 * seed + round, 25);
+            model.compare_states(&test.ledger).unwrap();
+            test = test.reopen_ledger();
+        }
+        let reasons = [StreamCondition::Version, StreamCondition::Writer, StreamCondition::Owner];
+        assert!(reasons.iter().all(|reason| model.reasons.contains(reason)));
+        assert_contents(&test.ledger, &test.blocks);
+        let mut follower = TestLedger::new(0);
+        while follower.ledger.get_head() != test.ledger.get_head() {
+            let offset = follower.ledger.get_reader().get_byte_count();
+            follower.ledger.import_range(fetch_range(&test, offset, 30_000)).unwrap();
+        }
+        model.compare_states(&follower.ledger).unwrap();
+        model.commit_chains(&mut follower, 100 + seed, 3);
+    }
+}
+
+#[test]
+fn an_edited_deleted_or_older_file_changes_no_state() {
+    let (mut model, mut test) = (Model::default(), TestLedger::new(0));
+    model.commit_chains(&mut test, 0, 2);
+    let (directory, blocks) = test.close_ledger();
+    let older = copy_directory(&directory.path().join("index"));
+    let ledger = open_ledger(directory.path(), build_options());
+    let mut test = TestLedger { ledger, directory, blocks };
+    model.commit_chains(&mut test, 1, 3);
+    let (directory, _) = test.close_ledger();
+    let mut runs = list_files(directory.path());
+    runs.retain(|path| path.extension().is_some_and(|it| it == "streams"));
+    runs.sort();
+    assert!(runs.len() >= 2);
+    let open_edited_copy = |edit: &dyn Fn(PathBuf)| {
+        let (copy, options) = (copy_directory(directory.path()), build_options());
+        edit(copy.path().to_owned());
+        if model.compare_states(&open_ledger(copy.path(), options.clone())).is_err() {
+            model.compare_states(&open_ledger(copy.path(), options.clone())).unwrap();
+        }
+        options.damage_log.take_record()
+    };
+    for extension in ["streams", "filter"] {
+        let [oldest, newest] = [0, runs.len() - 1].map(|it| runs[it].with_extension(extension));
+        let edits: [&dyn Fn(PathBuf); 3] = [
+            &|root| flip_byte(&root.join(&newest), 40),
+            &|root| fs::remove_file(root.join(&newest)).unwrap(),
+            &|root| _ = fs::copy(root.join(&oldest), root.join(&newest)).unwrap(),
+        ];
+        for (index, edit) in edits.into_iter().enumerate() {
+            assert!(open_edited_copy(edit).is_some(), "edit {index} of {newest:?} is not reported");
+        }
+    }
+    // An older checkpoint with its own runs is true, and the later blocks are replayed.
+    open_edited_copy(&|root| {
+        for path in list_files(older.path()) {
+            fs::copy(older.path().join(&path), root.join("index").join(path)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_rejection_is_final_and_satisfies_no_after_or_link() {
+    let update = [StreamUpdate::new("invoice").with_expected_version(1)];
+    let rejected = sign_updates(0, 1, &update);
+    let id = rejected.get_key().request_id;
+    let sign_successor = |after| {
+        let content =
+            RequestContent { after: Some(after), ..TestConsortium::build_content(2, b"") };
+        CONSORTIUM.sign_request(0, &content).add_hint(id)
+    };
+    let afters = [id, rejected.compute_link(), RequestId::new_rejection_link()];
+    let creation = sign_updates(0, 3, &[StreamUpdate::new("invoice")]);
+    let requests =
+        [&[rejected.clone(), creation, rejected], &afters.map(sign_successor)[..]].concat();
+    let mut test = TestLedger::new(0);
+    // The rejection is in the same block, then in the memtable, and then in a run.
+    for block_count in [0, 40, 0] {
+        let block = commit_requests(&mut test, &requests);
+        let reasons = Vec::from_iter(block.skipped.iter().map(|skipped| skipped.reason));
+        let missing = SkipReason::AfterMissing;
+        assert!(reasons.ends_with(&[
+            SkipReason::Duplicate(Position(0)),
+            missing,
+            missing,
+            missing
+        ]));
+        test.commit_blocks(block_count);
+    }
+    let kinds = Vec::from_iter(test.blocks[0].entries.iter().map(Request::get_kind));
+    assert_eq!(kinds, [EntryKind::Rejection, EntryKind::LetterOfCredit]);
+}
+
+#[test]
+fn each_lane_wins_half_of_its_races_against_any_other() {
+    let (mut test, mut win_counts) = (TestLedger::new(0), [[0; 3]; 3]);
+    for number in 0..12 {
+        let mut draft = build_draft(&test.ledger.get_chain_state(), &[]);
+        let header = draft.batches[0].to_statement().body.header;
+        let update = [StreamUpdate::new(number.to_string())];
+        let requests = [0, 1, 2].map(|index| sign_updates(index, number, &update));
+        draft.batches = Vec::from_iter((0..3).map(|index| {
+            let header = BatchHeader { owner: MemberId(index as u16), ..header };
+            let (committee, key) = (&CONSORTIUM.committee, &CONSORTIUM.validator_keys[index]);
+            let batch =
+                Batch::sign(header, &requests[index..=index], committee.get_ledger_id(), key);
+            Batch::parse(batch.get_packed_bytes().clone()).unwrap().bind_to_set(committee).unwrap()
+        }));
+        draft.inputs.tips = draft.batches.iter().map(|batch| *batch.get_id()).collect();
+        let state = test.ledger.build(&draft).unwrap().unwrap();
+        let block = test.ledger.commit(&certify_state(&state)).unwrap().remove(0);
+        let find_lane = |entry: &Request| {
+            requests.iter().position(|it| it.to_envelope() == entry.to_envelope()).unwrap()
+        };
+        for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+            win_counts[find_lane(&block.entries[first])][find_lane(&block.entries[second])] += 1;
+        }
+    }
+    assert_eq!(win_counts, [[0, 6, 6], [6, 0, 6], [6, 6, 0]]);
+}
