@@ -1,7 +1,10 @@
 //! A filtered stream of entries. The entries that do not match arrive as envelopes under the same
 //! proof, so one validator suffices and cannot leave out a match.
 
+mod times;
+
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::stream::{self, BoxStream};
@@ -9,7 +12,8 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
 use kiravale_types::governance::Registry;
 use kiravale_types::receipt::SearchQuery;
-use kiravale_types::{Digest, Entry, EntryKind, Position, PublicKey, Role};
+use kiravale_types::{Digest, Entry, EntryKind, Position, PublicKey, Role, Timestamp};
+use tokio::task::JoinSet;
 
 use crate::reads::Reader;
 use crate::{Client, EntryRange, Error};
@@ -41,6 +45,11 @@ struct Subscription {
     registry: Registry,
     filter: PayloadFilter,
     start: Position,
+    times: Range<Timestamp>,
+    /// The first position after `times`, once a head shows it.
+    end: Option<Position>,
+    /// See [`Reader::request_heads_after`].
+    head_requests: JoinSet<()>,
     /// With `members` it begins below `start` if the ledger is shorter, so that no registration is missed.
     next_position: Position,
     /// `None` until the stream is opened with the current `filter`.
@@ -55,14 +64,29 @@ impl Client {
         start: Position,
         filter: SubscriptionFilter,
     ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
+        self.subscribe_between(start, filter, Timestamp(0)..Timestamp(u64::MAX))
+    }
+
+    /// Like [`Client::subscribe`], for the entries whose timestamps lie in `times`. It finds the first
+    /// by bisection, and ends once a certified head proves that no other can follow.
+    pub fn subscribe_between(
+        &self,
+        start: Position,
+        filter: SubscriptionFilter,
+        times: Range<Timestamp>,
+    ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
         let reader = self.get_reader().clone();
         let opening = async move {
             // An unknown member may be a new one.
-            let open = || Subscription::open(reader.clone(), start, filter.clone()).map(Ok);
+            let open =
+                || Subscription::open(reader.clone(), start, filter.clone(), times.clone()).map(Ok);
             reader.confirm_absence(open, |it| matches!(it, Err(Error::Filter(_)))).await?
         };
         let opening = opening.map_ok(|subscription| {
             stream::try_unfold(subscription, |mut subscription| async move {
+                if subscription.end.is_some_and(|end| end <= subscription.next_position) {
+                    return Ok(None);
+                }
                 Ok(Some((subscription.receive_update().await?, subscription)))
             })
         });
@@ -73,9 +97,16 @@ impl Client {
 impl Subscription {
     async fn open(
         reader: Arc<Reader>,
-        start: Position,
+        mut start: Position,
         filter: SubscriptionFilter,
+        times: Range<Timestamp>,
     ) -> Result<Self, Error> {
+        if times.start > Timestamp(0) {
+            // An old head only leaves more entries to skip.
+            let head = reader.read_range(Position(0), 0).await?.head;
+            let end = Position(head.map_or(0, |head| head.header.entry_count));
+            start = reader.find_position(times.start, start..end).await?;
+        }
         let committee = reader.pool.identity.consortium.get_committee().clone();
         let mut subscription = Self {
             reader: reader.clone(),
@@ -84,9 +115,15 @@ impl Subscription {
             registry: Registry::clone(committee.get_genesis_registry()),
             filter: PayloadFilter { kinds: filter.kinds, clients: None },
             start,
+            times: times.clone(),
+            end: None,
+            head_requests: JoinSet::new(),
             next_position: start,
             ranges: None,
         };
+        if times.end < Timestamp(u64::MAX) {
+            subscription.head_requests.spawn(reader.clone().request_heads_after(times.end));
+        }
         if subscription.members.is_empty() {
             return Ok(subscription);
         }
@@ -118,13 +155,25 @@ impl Subscription {
             reader.clone().follow(Some(start), Arc::new(build_request_filter(&self.filter)))
         });
         let range = ranges.next().await.expect("a follower ends only after an error")?;
-        self.next_position = range.proof.map_or(start, |proof| proof.end);
+        if let Some(head) = range.head.filter(|head| head.header.timestamp >= self.times.end)
+            && self.end.is_none()
+        {
+            self.head_requests.abort_all();
+            let positions = start..Position(head.header.entry_count);
+            self.end = Some(reader.find_position(self.times.end, positions).await?);
+        }
+        let range_end = range.proof.map_or(start, |proof| proof.end);
+        let end = self.end.map_or(range_end, |end| end.min(range_end));
+        self.next_position = end;
         let mut entries = Vec::new();
-        for entry in range.entries {
+        for entry in range.entries.into_iter().take_while(|entry| entry.position < end) {
             let (position, kind) = (entry.position, entry.request.get_kind());
             let changes_registry =
                 !self.members.is_empty() && self.registry.replay_entry(&entry, self.ledger_id);
-            if position >= self.start && self.filter.matches(kind, &entry.request.get_client()) {
+            if position >= self.start
+                && self.times.contains(&entry.timestamp)
+                && self.filter.matches(kind, &entry.request.get_client())
+            {
                 entries.push(entry);
             }
             // The rest of the range lacks the payloads of a new key.

@@ -1,18 +1,21 @@
 //! A trade's timeline. A proof shows that an entry is in the ledger, but not that none is missing,
 //! so each page is the union of what f + 1 validators list. An omission becomes evidence.
 
+mod pipeline;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::MAX_TIMELINE_ENTRY_COUNT;
 use kiravale_types::limits::MAX_TRADE_ID_BYTES;
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::{CommitCertificate, Position, RequestError};
 use parking_lot::Mutex;
 
+use self::pipeline::PagePipeline;
 use crate::false_reads::report_omission;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::Reader;
@@ -122,15 +125,20 @@ impl Reader {
         start: Position,
         end: Option<Position>,
     ) -> BoxStream<'static, Result<Timeline, Error>> {
-        let pages = stream::try_unfold(Some((self, query, start, end)), |state| async move {
-            let Some((reader, query, start, end)) = state else { return Ok(None) };
-            let page = run_in_task(reader.clone().read_page(query.clone(), start, end)).await?;
-            let newest_head = reader.pool.identity.consortium.get_newest_head();
+        let opening = async move {
+            let first_page = run_in_task(self.clone().read_page(query.clone(), start, end)).await?;
+            let newest_head = self.pool.identity.consortium.get_newest_head();
             let end = end.unwrap_or(Position(newest_head.map_or(0, |it| it.header.entry_count)));
-            let next_state = (page.end < end).then_some((reader, query, page.end, Some(end)));
-            Ok(Some((page, next_state)))
-        });
-        pages.boxed()
+            let pipeline = PagePipeline::new(start..end, &first_page, move |range| {
+                run_in_task(self.clone().read_page(query.clone(), range.start, Some(range.end)))
+                    .boxed()
+            });
+            let pages = stream::try_unfold(pipeline, |mut pipeline| async move {
+                Ok(pipeline.receive_page().await?.map(|page| (page, pipeline)))
+            });
+            Ok(stream::iter([Ok(first_page)]).chain(pages))
+        };
+        opening.try_flatten_stream().boxed()
     }
 
     /// The first validator sends the entries, and the others only what it has left out.

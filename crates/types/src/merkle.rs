@@ -3,10 +3,12 @@
 //! Proofs are built from the hashes of complete subtrees, which never change once they exist.
 
 mod collector;
+mod path_cursor;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::collector::PathCollector;
+pub use self::path_cursor::PathCursor;
 use crate::Digest;
 
 /// The first byte of a hashed leaf.

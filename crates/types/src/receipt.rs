@@ -209,9 +209,11 @@ impl ReadReceipt {
         let header = self.head.as_ref().map(|head| &head.header);
         let (entry_count, root) =
             header.map_or((0, &Digest::ZERO), |header| (header.entry_count, &header.tree_root));
-        let verify_entry = |entry: &ServedEntry| {
+        let mut cursor = merkle::PathCursor::new(entry_count, *root);
+        let mut verify_entry = |entry: &ServedEntry| {
             let (index, path) = (entry.position.0, &entry.merkle_path);
-            merkle::verify_inclusion_proof(entry.leaf, index, path, entry_count, root)
+            cursor
+                .verify_path(entry.leaf, index, path)
                 .then_some(())
                 .ok_or(ReadFault::Entries(index..index.saturating_add(1)))
         };

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
-use kiravale_client::record_file::parse_kind;
-use kiravale_client::{Error, SubscriptionFilter};
-use kiravale_types::{Entry, EntryKind, Position};
+use kiravale_client::Error;
+use kiravale_types::{Entry, Position};
 
 use super::connection::ConnectionArguments;
+use super::export::FilterArguments;
 use super::freshness::report_outages;
 use crate::output::print_json_lines;
 use crate::signals::StopSignals;
@@ -21,12 +21,8 @@ pub struct Arguments {
     /// The first position. To resume, pass the last processed position plus 1
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     start_position: u64,
-    /// Only records of this kind: letter_of_credit, shipment_handoff or payment_release. Repeatable
-    #[arg(long, value_parser = parse_kind)]
-    kind: Vec<EntryKind>,
-    /// Only records that a client of this member signed. Repeatable
-    #[arg(long, value_name = "NAME")]
-    member: Vec<String>,
+    #[command(flatten)]
+    filter: FilterArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -39,12 +35,12 @@ struct AttributedEntry {
 }
 
 pub async fn print_entries(arguments: &Arguments) -> Result<()> {
+    let times = arguments.filter.get_times()?;
     let connection = arguments.connection.open_connection()?;
     // A subscription waits for validators without a timeout, so an unreachable ledger must show here.
     connection.wait_for_response(connection.client.get_head()).await??;
-    let filter =
-        SubscriptionFilter { kinds: arguments.kind.clone(), members: arguments.member.clone() };
-    let mut updates = connection.client.subscribe(Position(arguments.start_position), filter);
+    let (start, filter) = (Position(arguments.start_position), arguments.filter.build_filter());
+    let mut updates = connection.client.subscribe_between(start, filter, times);
     let print_updates = async {
         while let Some(update) = updates.try_next().await? {
             while let Err(error) = connection.client.fetch_members(&update.entries).await {

@@ -28,12 +28,13 @@ pub struct Arguments {
 pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     let (start, mut entry_count) = (Position(arguments.start_position), 0);
     // Returns whether standard output is still open.
-    let mut print_entry = |certificate: CommitCertificate| {
-        entry_count += 1;
-        if arguments.json {
-            print_json_lines(&[certificate])
+    let mut print_entries = |certificates: &[CommitCertificate]| {
+        entry_count += certificates.len();
+        if arguments.json || certificates.is_empty() {
+            print_json_lines(certificates)
         } else {
-            print_line(format_entry(&certificate)).map(|()| true)
+            print_line(Vec::from_iter(certificates.iter().map(format_entry)).join("\n"))
+                .map(|()| true)
         }
     };
     let mut end = start;
@@ -55,7 +56,7 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
         }
         end = Position(selection.positions.end);
         for entry in &selection.entries {
-            if !print_entry(selection.build_certificate(entry))? {
+            if !print_entries(&[selection.build_certificate(entry)])? {
                 return Ok(());
             }
         }
@@ -68,10 +69,9 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
             end = page.end.min(Position(head.map_or(0, |head| head.header.entry_count)));
             let entries = page.entries.iter().map(|it| &it.entry);
             connection.limit_wait(connection.client.fetch_members(entries)).await??;
-            for certificate in page.entries {
-                if !print_entry(connection.get_consortium().attribute_certificate(certificate))? {
-                    return Ok(());
-                }
+            let attribute = |it| connection.get_consortium().attribute_certificate(it);
+            if !print_entries(&Vec::from_iter(page.entries.into_iter().map(attribute)))? {
+                return Ok(());
             }
         }
     }

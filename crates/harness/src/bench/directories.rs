@@ -37,6 +37,14 @@ impl RunDirectories {
         Ok(Self { cluster, separate })
     }
 
+    /// Makes the directories outlast this value.
+    pub fn keep_directories(&mut self) {
+        self.separate
+            .values_mut()
+            .chain([&mut self.cluster])
+            .for_each(|it| it.disable_cleanup(true));
+    }
+
     pub fn get_cluster_path(&self) -> &Path {
         self.cluster.path()
     }

@@ -32,6 +32,9 @@ pub struct LocalOptions {
     /// directory]. N=DIR, given in addition, applies to validator N
     #[arg(long = "data-directory", value_name = "[N=]DIR")]
     pub data_directories: Vec<DataDirectory>,
+    /// Keep that data after the run. `kiravale devnet` starts the cluster again
+    #[arg(long)]
+    pub keep_data: bool,
     /// Write the JSON report to this file
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,

@@ -33,7 +33,11 @@ pub(super) fn run_workload(
     let schedule = Schedule::generate(workload)?;
     prepare_outputs(options)?;
     let validator_count = workload.topology.get_validator_count();
-    let directories = RunDirectories::create(&options.data_directories, validator_count)?;
+    let mut directories = RunDirectories::create(&options.data_directories, validator_count)?;
+    if options.keep_data {
+        directories.keep_directories();
+        eprintln!("the cluster stays in {:?}", directories.get_cluster_path());
+    }
     let hardware = Hardware::detect(directories.iter_paths())?;
     let cluster_options = ClusterOptions {
         data_directories: directories.get_separate_paths(),

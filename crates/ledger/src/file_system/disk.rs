@@ -366,8 +366,8 @@ impl DiskFile {
 
     /// Linux marks pages clean when their write-back fails. Evicting them keeps recovery from
     /// reading bytes that never reached the disk and taking them for durable.
-    fn sync_or_evict(&self) -> io::Result<()> {
-        self.file.sync_data().inspect_err(|_| {
+    fn evict_after_failure(&self, sync_result: io::Result<()>) -> io::Result<()> {
+        sync_result.inspect_err(|_| {
             #[cfg(target_os = "linux")]
             if let Err(error) =
                 rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
@@ -375,6 +375,24 @@ impl DiskFile {
                 tracing::error!(%error, "cannot evict cached pages after a failed fsync");
             }
         })
+    }
+
+    /// Waits for the previous write-back, and starts that of the pages modified since. Unlike an
+    /// fsync it waits for no flush of the device, and so makes nothing durable.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "rustix has no sync_file_range")]
+    pub(crate) fn start_write_back(&self) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        let _timer = begin_operation(FileOperation::Write, &self.path)?;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: the call takes no pointer, and `self.file` keeps the descriptor open.
+        let status = unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) };
+        self.evict_after_failure(if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) })
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub(crate) fn start_write_back(&self) -> io::Result<()> {
+        self.sync_data()
     }
 }
 
@@ -416,10 +434,10 @@ impl AppendFile for DiskFile {
             } else {
                 self.get_length()?
             };
-            self.sync_or_evict()?;
+            self.evict_after_failure(self.file.sync_data())?;
             return marker.set_length(length);
         }
-        self.sync_or_evict()
+        self.evict_after_failure(self.file.sync_data())
     }
 }
 

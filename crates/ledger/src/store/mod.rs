@@ -6,6 +6,7 @@
 
 mod appender;
 mod block_codec;
+mod bulk_reader;
 mod cache;
 mod catch_up;
 mod certificate_edits;
@@ -20,6 +21,7 @@ mod discarded;
 mod editor;
 mod failure;
 mod fingerprints;
+mod growth;
 mod index;
 mod integrity;
 mod layout;
@@ -51,6 +53,7 @@ pub use check::{CheckHandler, CheckReport, Damage, LedgerChecker};
 #[cfg(feature = "fault-injection")]
 pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
+pub use growth::DailyGrowth;
 pub use layout::{
     DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format, is_ledger_of_key,
 };

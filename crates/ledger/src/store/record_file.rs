@@ -262,7 +262,7 @@ impl RecordWriter<'_> {
         self.next_index += 1;
         if self.buffer.len() as u64 >= WRITE_BACK_BYTES {
             self.write_buffer()?;
-            self.file.sync_data()?;
+            self.file.file.read().start_write_back()?;
         }
         Ok(())
     }

@@ -7,7 +7,6 @@
 mod run;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,14 +16,14 @@ use itertools::Itertools;
 use kiravale_types::{Digest, Entry, EntryKind, Position, Request};
 use parking_lot::{Mutex, RwLock};
 
-use self::run::{Record, Run};
+use self::run::Run;
 use crate::store::{IndexRun, is_damage};
 use crate::{DamageLog, Disk, FileSystem, StorageKey};
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
 const MERGE_RUN_COUNT: usize = 8;
-/// Queries for new entries wait during a merge. One of this size writes 1 GiB.
+/// Smaller merges wait for one of this size, which writes 1 GiB.
 const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 
 /// The trade index in one directory. Every method may block on the disk.
@@ -37,21 +36,23 @@ pub struct TradeIndex {
     state: RwLock<State>,
     /// Held while the index is changed.
     write_lock: Mutex<()>,
+    /// Held during a merge.
+    merge_lock: Mutex<()>,
 }
 
 #[derive(Debug, Default)]
 struct State {
     /// They cover consecutive positions from 0.
     runs: Vec<Arc<Run>>,
-    /// One for each entry after the runs.
-    recent_records: BTreeSet<Record>,
+    /// Those of the entries after the runs, in ledger order. Appends far outnumber queries.
+    recent_hashes: Vec<u64>,
     recent_bytes: u64,
 }
 
 impl TradeIndex {
     /// The key of the entries that change the registry. It is not UTF-8, so it is no trade id.
     pub const GOVERNANCE_KEY: &[u8] = b"\xffgovernance";
-    /// A suitable `max_recent_count`: about 4 MiB of memory.
+    /// A suitable `max_recent_count`: 1 MiB of memory.
     pub const DEFAULT_RECENT_COUNT: usize = 1 << 17;
 
     /// Opens or creates the index, and deletes its own obsolete files, but no others. It writes a
@@ -95,6 +96,7 @@ impl TradeIndex {
             max_recent_count,
             state,
             write_lock: Mutex::default(),
+            merge_lock: Mutex::default(),
         })
     }
 
@@ -109,24 +111,29 @@ impl TradeIndex {
     }
 
     /// Adds consecutive `entries`, unless they do not start at [`TradeIndex::get_entry_count`].
-    pub fn append_entries(&self, entries: &[Entry]) -> io::Result<()> {
+    /// Returns whether it has written a run, after which [`TradeIndex::merge_runs`] is due.
+    pub fn append_entries(&self, entries: &[Entry]) -> io::Result<bool> {
         let _guard = self.write_lock.lock();
         if entries.first().is_none_or(|entry| entry.position.0 != self.get_entry_count()) {
-            return Ok(());
+            return Ok(false);
         }
         let hashes = hash_keys(entries.iter().map(|entry| get_key(&entry.request)));
         let byte_count: usize = entries.iter().map(|entry| entry.request.as_bytes().len()).sum();
         let mut state = self.state.write();
-        state.recent_records.extend(hashes.into_iter().zip(entries[0].position.0..));
+        state.recent_hashes.extend(hashes);
         state.recent_bytes += byte_count as u64;
-        if state.recent_records.len() < self.max_recent_count
+        if state.recent_hashes.len() < self.max_recent_count
             && state.recent_bytes < MAX_RECENT_BYTES
         {
-            return Ok(());
+            return Ok(false);
         }
         let positions = state.get_recent_start()..state.get_entry_count();
-        let records = Vec::from_iter(state.recent_records.iter().copied());
+        let mut records =
+            Vec::from_iter(state.recent_hashes.iter().copied().zip(positions.clone()));
         drop(state);
+        records.sort_unstable_by_key(|&(hash, position)| {
+            u128::from(hash) << 64 | u128::from(position)
+        });
         let run = Run::create(
             &self.disk,
             &self.directory,
@@ -136,9 +143,17 @@ impl TradeIndex {
         )?;
         let mut state = self.state.write();
         state.runs.push(Arc::new(run));
-        (state.recent_records, state.recent_bytes) = (BTreeSet::new(), 0);
-        drop(state);
-        while self.merge_last_runs()? {}
+        state.recent_hashes.clear();
+        state.recent_bytes = 0;
+        Ok(true)
+    }
+
+    /// Merges runs, unless another thread does. Appends and queries continue meanwhile.
+    pub fn merge_runs(&self) -> io::Result<()> {
+        let Some(_guard) = self.merge_lock.try_lock() else { return Ok(()) };
+        while let Some(inputs) = self.choose_merge_inputs() {
+            self.merge_inputs(&inputs)?;
+        }
         Ok(())
     }
 
@@ -155,10 +170,14 @@ impl TradeIndex {
         if positions.end > state.get_entry_count() {
             return Ok(None);
         }
-        let recent = state.recent_records.range((hash, positions.start)..);
-        let recent = recent.take_while(|&&record| record < (hash, positions.end));
-        let recent: Vec<_> =
-            recent.map(|&(_, position)| Position(position)).take(max_count).collect();
+        let recent = state.recent_hashes.iter().positions(|&other| other == hash);
+        let recent = recent.map(|index| state.get_recent_start() + index as u64);
+        let recent: Vec<_> = match positions.end > state.get_recent_start() {
+            true => {
+                recent.filter(|it| positions.contains(it)).map(Position).take(max_count).collect()
+            }
+            false => Vec::new(),
+        };
         let runs = state.runs.clone();
         drop(state);
         let mut found = Vec::new();
@@ -222,28 +241,29 @@ impl TradeIndex {
         runs.iter().try_for_each(|run| self.disk.remove_file(&run.path))
     }
 
-    /// Merges the last runs if they have similar sizes, and returns whether it did.
-    fn merge_last_runs(&self) -> io::Result<bool> {
-        let Some(inputs) = self.state.read().runs.last_chunk::<MERGE_RUN_COUNT>().cloned() else {
-            return Ok(false);
+    /// Returns the first consecutive runs that have similar sizes.
+    fn choose_merge_inputs(&self) -> Option<Vec<Arc<Run>>> {
+        let is_mergeable = |runs: &&[Arc<Run>]| {
+            let (first, last) = (&runs[0].positions, &runs[MERGE_RUN_COUNT - 1].positions);
+            let entry_count = last.end - first.start;
+            entry_count <= MAX_RUN_ENTRY_COUNT && 4 * (first.end - first.start) <= entry_count
         };
-        let (first, last) = (&inputs[0].positions, &inputs[MERGE_RUN_COUNT - 1].positions);
-        let entry_count = last.end - first.start;
-        if entry_count > MAX_RUN_ENTRY_COUNT || 4 * (first.end - first.start) > entry_count {
-            return Ok(false);
-        }
+        self.state.read().runs.windows(MERGE_RUN_COUNT).find(is_mergeable).map(<[_]>::to_vec)
+    }
+
+    fn merge_inputs(&self, inputs: &[Arc<Run>]) -> io::Result<()> {
+        let positions = inputs[0].positions.start..inputs[inputs.len() - 1].positions.end;
         let sources: Vec<_> = inputs.iter().map(|run| run.iter_from((0, 0))).try_collect()?;
         // An error sorts first, and ends the merge.
         let records =
             sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        let run =
-            Run::create(&self.disk, &self.directory, first.start..last.end, &self.key, records)?;
-        let mut state = self.state.write();
-        let kept_count = state.runs.len() - MERGE_RUN_COUNT;
-        state.runs.splice(kept_count.., [Arc::new(run)]);
-        drop(state);
-        inputs.iter().try_for_each(|run| self.disk.remove_file(&run.path))?;
-        Ok(true)
+        let output = Run::create(&self.disk, &self.directory, positions, &self.key, records)?;
+        let _guard = self.write_lock.lock();
+        let first_index = self.state.read().runs.iter().position(|it| Arc::ptr_eq(it, &inputs[0]));
+        // The index may have been emptied meanwhile.
+        let Some(index) = first_index else { return self.disk.remove_file(&output.path) };
+        self.state.write().runs.splice(index..index + inputs.len(), [Arc::new(output)]);
+        inputs.iter().try_for_each(|run| self.disk.remove_file(&run.path))
     }
 }
 
@@ -253,7 +273,7 @@ impl State {
     }
 
     fn get_entry_count(&self) -> u64 {
-        self.get_recent_start().saturating_add(self.recent_records.len() as u64)
+        self.get_recent_start().saturating_add(self.recent_hashes.len() as u64)
     }
 }
 

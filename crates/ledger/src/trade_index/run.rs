@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
-use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
+use crate::{Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const RECORD_BYTES: usize = 16;
 const PAGE_RECORD_COUNT: u64 = 255;
@@ -94,7 +94,7 @@ impl Run {
                 index += 1;
                 if buffer.len() as u64 >= WRITE_BACK_BYTES {
                     file.write_at(&buffer, offset)?;
-                    file.sync_data()?;
+                    file.start_write_back()?;
                     offset += buffer.len() as u64;
                     buffer.clear();
                 }

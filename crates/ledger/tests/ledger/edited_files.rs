@@ -231,7 +231,8 @@ impl Store {
         let start = Position(self.trade_index.get_entry_count());
         let header = self.ledger.get_chain_state().header;
         let range = self.ledger.get_reader().read_range(start, u64::MAX, u64::MAX, &header)?;
-        self.trade_index.append_entries(&range.entries)
+        self.trade_index.append_entries(&range.entries)?;
+        self.trade_index.merge_runs()
     }
 
     /// Returns whether the validator would sign a Match.

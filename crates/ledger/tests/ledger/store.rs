@@ -231,7 +231,6 @@ fn cached_blocks_keep_no_batch_alive() {
 /// The load and the disk are those of `workloads/slow_validator.toml`. Commits wait in memory once two
 /// intervals of blocks follow a running checkpoint.
 #[test]
-#[should_panic(expected = "a checkpoint needs over 23 consecutive fsyncs")]
 fn checkpoints_on_a_slow_disk_sustain_the_peak_load() {
     const PEAK_BYTES_PER_MS: u64 = 28_000;
     const FSYNC_MS: u64 = 200;
@@ -261,4 +260,45 @@ fn checkpoints_on_a_slow_disk_sustain_the_peak_load() {
     drop(ledger);
     assert!(directory.path().join("index/checkpoint").exists());
     assert!(!counter.has_failed_call(), "a checkpoint needs over {max_count} consecutive fsyncs");
+}
+
+#[test]
+fn bulk_read_returns_the_certificates_of_single_reads_and_no_edited_entry() {
+    let test = TestLedger::new(200);
+    let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
+    let list_positions =
+        |step| Vec::from_iter((0..head.header.entry_count).step_by(step).map(Position));
+    for positions in [1, 2, 7, 63, 150].map(list_positions) {
+        let expected =
+            positions.iter().map(|&it| reader.read_certificate(it, &head).unwrap().unwrap());
+        assert!(reader.iter_certificates(&positions, &head).map(Result::unwrap).eq(expected));
+    }
+    let beyond_head = [Position(head.header.entry_count)];
+    assert!(reader.iter_certificates(&beyond_head, &head).next().unwrap().is_err());
+    assert!(!reader.is_full_check_due());
+    let stream = read_stream(test.directory.path());
+    let offset = stream.windows(7).position(|bytes| bytes == b"payload").unwrap();
+    flip_stream_byte(test.directory.path(), offset as u64);
+    let results: Vec<_> = reader.iter_certificates(&list_positions(1), &head).collect();
+    assert!(matches!(results[..], [Err(_)]) && reader.is_full_check_due());
+}
+
+/// The block at height `h` has the timestamp `999 + h`.
+#[test]
+fn growth_is_the_mean_of_at_most_30_days() {
+    const DAY_MS: u64 = 86_400_000;
+    let (test, first_half) = (TestLedger::new(100), TestLedger::new(50));
+    let [total_bytes, old_bytes] =
+        [&test, &first_half].map(|it| it.ledger.get_reader().get_byte_count());
+    for (now_ms, block_bytes, entry_count, day_count) in [
+        (2000, total_bytes, 200, 1.0),
+        (1000 + 4 * DAY_MS, total_bytes, 200, 4.0),
+        (1049 + 30 * DAY_MS, total_bytes - old_bytes, 100, 30.0),
+        (31 * DAY_MS, 0, 0, 30.0),
+    ] {
+        let growth =
+            test.ledger.get_reader().measure_growth(kiravale_types::Timestamp(now_ms)).unwrap();
+        let expected = [block_bytes, entry_count].map(|total| total as f64 / day_count);
+        assert_eq!([growth.block_bytes, growth.entry_count], expected, "at {now_ms} ms");
+    }
 }

@@ -51,6 +51,7 @@ fn fill_index_with(index: &TradeIndex, get_trade_number: fn(u64) -> u32) {
     while let start @ ..ENTRY_COUNT = index.get_entry_count() {
         let end = ENTRY_COUNT.min(start + 1 + start % 50);
         index.append_entries(&(start..end).map(build_entry).collect::<Vec<_>>()).unwrap();
+        index.merge_runs().unwrap();
     }
 }
 

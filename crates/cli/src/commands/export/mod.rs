@@ -1,6 +1,7 @@
 //! `kiravale export`.
 
 mod download;
+mod filter;
 mod text;
 
 use std::io::{self, IsTerminal, Write};
@@ -8,11 +9,13 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_client::Consortium;
+use futures::TryStreamExt;
+use kiravale_client::{Consortium, SubscriptionFilter};
 use kiravale_types::archive::{self, ArchiveHeader};
 use kiravale_types::{Entry, Position};
 
-use self::download::Download;
+use self::download::{AppendEntry, Download};
+pub(super) use self::filter::FilterArguments;
 use super::connection::{Connection, ConnectionArguments};
 use crate::output::{OutputFile, create_progress_bar};
 use crate::signals::StopSignals;
@@ -25,6 +28,8 @@ pub struct Arguments {
     /// The position after the last entry [default: all that were certified before the call]
     #[arg(long, value_name = "POSITION")]
     end_position: Option<u64>,
+    #[command(flatten)]
+    filter: FilterArguments,
     /// The new file to write [default: standard output, unless that is a terminal]
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -73,20 +78,13 @@ async fn write_entries(
     output: &mut impl Write,
 ) -> Result<()> {
     let format = choose_format(arguments)?;
-    let end = match arguments.end_position {
-        Some(end) => end,
-        None => connection.limit_wait(connection.get_latest_entry_count()).await??,
-    };
-    let positions = arguments.start_position..end;
+    let filter =
+        Some(arguments.filter.build_filter()).filter(|it| *it != SubscriptionFilter::default());
     ensure!(
-        positions.start <= end,
-        "--start-position is {}, expected at most {end}",
-        positions.start
+        filter.is_none() || !matches!(format, Format::Archive),
+        "an archive holds consecutive entries, so it takes neither --kind nor --member"
     );
-    if let Some(last_position) = positions.clone().next_back() {
-        // An end beyond the ledger fails before the download instead of after it.
-        connection.limit_wait(connection.fetch_certificate(Position(last_position))).await??;
-    }
+    let positions = select_positions(arguments, connection).await?;
     let append_entry = match format {
         Format::Jsonl => text::append_json_line,
         Format::Csv => {
@@ -102,11 +100,62 @@ async fn write_entries(
             }
         }
     };
-    let progress_bar = create_progress_bar(end - positions.start);
+    if let Some(filter) = filter {
+        return write_matches(connection, positions, filter, append_entry, output).await;
+    }
+    let progress_bar = create_progress_bar(positions.end - positions.start);
     let mut download = Download::new(connection, positions, append_entry);
     while let Some(chunk) = download.receive_chunk().await? {
         output.write_all(&chunk.output)?;
         progress_bar.inc(chunk.entry_count);
+    }
+    Ok(output.flush()?)
+}
+
+async fn select_positions(arguments: &Arguments, connection: &Connection) -> Result<Range<u64>> {
+    arguments.filter.get_times()?;
+    let mut start = Position(arguments.start_position);
+    let mut end = Position(match arguments.end_position {
+        Some(end) => end,
+        None => connection.limit_wait(connection.get_latest_entry_count()).await??,
+    });
+    ensure!(start <= end, "--start-position is {start}, expected at most {end}");
+    if start < end {
+        // An end beyond the ledger fails before the download instead of after it.
+        connection.limit_wait(connection.fetch_certificate(Position(end.0 - 1))).await??;
+    }
+    if let Some(time) = arguments.filter.since {
+        start = connection.limit_wait(connection.client.find_position(time, start..end)).await??;
+    }
+    if let Some(time) = arguments.filter.until {
+        end = connection.limit_wait(connection.client.find_position(time, start..end)).await??;
+    }
+    Ok(start.0..end.0)
+}
+
+/// A subscription downloads no payload of the other entries.
+async fn write_matches(
+    connection: &Connection,
+    positions: Range<u64>,
+    filter: SubscriptionFilter,
+    append_entry: AppendEntry,
+    output: &mut impl Write,
+) -> Result<()> {
+    let progress_bar = create_progress_bar(positions.end - positions.start);
+    let mut updates = connection.client.subscribe(Position(positions.start), filter);
+    while let Some(mut update) = connection.limit_wait(updates.try_next()).await?? {
+        update.entries.retain(|entry| entry.position.0 < positions.end);
+        connection.limit_wait(connection.client.fetch_members(&update.entries)).await??;
+        let mut text = Vec::new();
+        update
+            .entries
+            .iter()
+            .for_each(|it| append_entry(it, connection.get_consortium(), &mut text));
+        output.write_all(&text)?;
+        if update.next_position.0 >= positions.end {
+            break;
+        }
+        progress_bar.set_position(update.next_position.0 - positions.start);
     }
     Ok(output.flush()?)
 }

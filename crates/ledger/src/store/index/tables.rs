@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshSerialize;
-use kiravale_types::merkle::{Frontier, Subtree};
+use kiravale_types::merkle::{Subtree, hash_node};
 use kiravale_types::{Digest, Header, Height};
 use parking_lot::Mutex;
 
@@ -125,21 +125,54 @@ impl Tables {
         }
     }
 
-    pub fn read_subtree_hash(&self, Subtree { level, index }: Subtree) -> io::Result<Digest> {
-        let depth = level % LEVEL_STRIDE;
-        let file = self.levels.get((level / LEVEL_STRIDE) as usize);
-        let file = file.ok_or(io::ErrorKind::InvalidData)?;
-        let mut subtree = Frontier::default();
-        for hash in file.read_values(index << depth..(index + 1) << depth)? {
-            subtree.append_leaf(hash, |_, _| {});
+    pub fn read_subtree_hash(&self, subtree: Subtree) -> io::Result<Digest> {
+        let (file_index, indexes) = locate_subtree(subtree)?;
+        Ok(combine_hashes(&self.levels[file_index].read_values(indexes)?))
+    }
+
+    /// Returns a function like [`Tables::read_subtree_hash`] for the subtrees of the first `entry_count`
+    /// entries. It keeps the last 16 siblings that it has read from each file.
+    pub fn create_hash_reader(
+        &self,
+        entry_count: u64,
+    ) -> impl FnMut(Subtree) -> io::Result<Digest> {
+        let mut groups = vec![(None, Vec::new()); self.levels.len()];
+        move |subtree| {
+            let (file_index, indexes) = locate_subtree(subtree)?;
+            let start = indexes.start >> LEVEL_STRIDE << LEVEL_STRIDE;
+            let group = &mut groups[file_index];
+            if group.0 != Some(start) {
+                let record_count = entry_count >> (file_index as u32 * LEVEL_STRIDE);
+                let end = record_count.min(start + (1 << LEVEL_STRIDE));
+                *group = (Some(start), self.levels[file_index].read_values(start..end)?);
+            }
+            Ok(combine_hashes(
+                &group.1[(indexes.start - start) as usize..(indexes.end - start) as usize],
+            ))
         }
-        Ok(subtree.compute_root())
     }
 
     /// Iterates over the files, each with its number of records up to `header`.
     pub fn iter_counts(&self, header: &Header) -> impl Iterator<Item = (&RecordFile, u64)> {
         let level_counts = iter_levels().map(|level| header.entry_count >> level);
         self.iter_files().zip([header.height.0, header.entry_count].into_iter().chain(level_counts))
+    }
+}
+
+/// Returns the index of the file and of the records whose hashes combine to that of `subtree`.
+fn locate_subtree(Subtree { level, index }: Subtree) -> io::Result<(usize, Range<u64>)> {
+    let (file_index, depth) = (level / LEVEL_STRIDE, level % LEVEL_STRIDE);
+    match file_index < STORED_LEVEL_COUNT {
+        true => Ok((file_index as usize, index << depth..(index + 1) << depth)),
+        false => Err(io::ErrorKind::InvalidData.into()),
+    }
+}
+
+/// The number of `hashes` must be a power of two.
+fn combine_hashes(hashes: &[Digest]) -> Digest {
+    match hashes.split_at(hashes.len() / 2) {
+        ([], right) => right[0],
+        (left, right) => hash_node(&combine_hashes(left), &combine_hashes(right)),
     }
 }
 

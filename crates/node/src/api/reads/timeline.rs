@@ -10,9 +10,8 @@ use kiravale_proto::{MAX_TIMELINE_BYTES, MAX_TIMELINE_ENTRY_COUNT};
 use kiravale_types::limits::{MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES};
 use kiravale_types::receipt::{SearchQuery, ServedContent, ServedEntry, ServedSearch};
 use kiravale_types::{CertifiedHead, CommitCertificate, Position};
-use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::budget::ReadClass;
 use super::{
@@ -22,10 +21,6 @@ use super::{
 
 /// At peak load the ledger's cache holds twice this time, so indexing reads no file.
 const INDEX_INTERVAL: Duration = Duration::from_millis(250);
-/// Above this many entries per second, indexing waits unless timelines are in use.
-const MAX_CALM_RATE: f64 = 1000.0;
-/// How long timelines count as in use after a query.
-const DEMAND_DURATION: Duration = Duration::from_secs(24 * 3600);
 /// The delay after a failure to read the ledger or to write the index.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 
@@ -45,13 +40,14 @@ pub(super) struct Timelines {
     /// Signals each change of the index.
     changes: watch::Sender<()>,
     demand: Notify,
-    queried_at: Mutex<Option<Instant>>,
+    /// Signals each new run.
+    new_runs: Notify,
 }
 
 impl Timelines {
     pub fn new(index: Arc<TradeIndex>) -> Self {
-        let (changes, demand, queried_at) = Default::default();
-        Self { index, changes, demand, queried_at }
+        let (changes, demand, new_runs) = Default::default();
+        Self { index, changes, demand, new_runs }
     }
 }
 
@@ -99,37 +95,49 @@ impl Handlers {
 
     /// Keeps the trade index up to date. It never returns.
     pub(in crate::api) async fn build_trade_index(&self) {
+        tokio::join!(self.extend_trade_index(), self.merge_trade_index());
+    }
+
+    async fn merge_trade_index(&self) {
+        let timelines = &self.reads.timelines;
+        loop {
+            timelines.new_runs.notified().await;
+            let (ledger, index) = (self.context.ledger.clone(), timelines.index.clone());
+            let merge =
+                move || index.merge_runs().or_else(|it| discard_if_damaged(&ledger, &index, it));
+            if let Err(error) = self.reads.threads.run_read(ReadClass::Bulk, merge).await {
+                tracing::warn!(%error, "cannot merge the trade index");
+            }
+        }
+    }
+
+    async fn extend_trade_index(&self) {
         let timelines = &self.reads.timelines;
         let get_entry_count =
             || self.context.ledger.get_head().map_or(0, |it| it.header.entry_count);
-        let (mut sample, mut is_calm, mut was_flagged) =
-            ((Instant::now(), get_entry_count()), false, false);
-        let mut head_changes = self.head_changes.subscribe();
+        let (mut head_changes, mut was_flagged) = (self.head_changes.subscribe(), false);
         loop {
-            let (entry_count, elapsed) = (get_entry_count(), sample.0.elapsed());
-            if elapsed >= Duration::from_secs(1) {
-                is_calm = (entry_count - sample.1) as f64 <= MAX_CALM_RATE * elapsed.as_secs_f64();
-                sample = (Instant::now(), entry_count);
-            }
+            let entry_count = get_entry_count();
             // An intruder who had the key may have forged the index, so a flag discards it.
             let is_flagged = self.is_flagged();
-            let is_suspect = is_flagged && !std::mem::replace(&mut was_flagged, true);
+            let is_suspect = is_flagged && !was_flagged;
             was_flagged = is_flagged;
-            let is_behind = timelines.index.get_entry_count() < entry_count;
-            let is_used =
-                timelines.queried_at.lock().is_some_and(|it| it.elapsed() < DEMAND_DURATION);
-            if is_suspect || (is_behind && (is_calm || is_used)) {
+            if is_suspect || timelines.index.get_entry_count() < entry_count {
                 let (ledger, index) = (self.context.ledger.clone(), timelines.index.clone());
-                let extend = move || {
-                    if is_suspect { index.clear_entries() } else { extend_index(&ledger, &index) }
+                let extend = move || match is_suspect {
+                    true => index.clear_entries().map(|()| false),
+                    false => extend_index(&ledger, &index),
                 };
-                if let Err(error) = self.reads.threads.run_read(ReadClass::Bulk, extend).await {
-                    tracing::warn!(%error, "cannot extend the trade index");
-                    sleep(FAILURE_DELAY).await;
+                match self.reads.threads.run_read(ReadClass::Bulk, extend).await {
+                    Ok(true) => timelines.new_runs.notify_one(),
+                    Ok(false) => {}
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot extend the trade index");
+                        sleep(FAILURE_DELAY).await;
+                    }
                 }
                 timelines.changes.send_replace(());
-                // Without queries, one step per interval keeps a backlog from taking a whole core.
-                if is_used && timelines.index.get_entry_count() < entry_count {
+                if timelines.index.get_entry_count() < entry_count {
                     continue;
                 }
             }
@@ -149,7 +157,6 @@ impl Handlers {
     /// Waits until both the ledger and the index hold `entry_count` entries.
     async fn wait_for_index(&self, entry_count: u64) -> Result<(), ReadError> {
         let timelines = &self.reads.timelines;
-        *timelines.queried_at.lock() = Some(Instant::now());
         let (mut index_changes, mut head_changes) =
             (timelines.changes.subscribe(), self.head_changes.subscribe());
         let get_count = || {
@@ -176,8 +183,9 @@ impl Handlers {
     }
 }
 
-fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<()> {
-    let Some(head) = ledger.get_head() else { return Ok(()) };
+/// Returns whether it has written a run.
+fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<bool> {
+    let Some(head) = ledger.get_head() else { return Ok(false) };
     let start = Position(index.get_entry_count());
     let range = ledger.read_range(start, u64::MAX, MAX_RANGE_BYTES, &head.header)?;
     index.append_entries(&range.entries).or_else(|error| discard_if_damaged(ledger, index, error))
@@ -194,11 +202,14 @@ fn read_page(
     let (mut entries, mut byte_count) = (Vec::new(), 0);
     let mut unsearched = search.start.0..search.end.0;
     'search: while !unsearched.is_empty() {
-        for position in find_candidates(ledger, index, &search.query, &mut unsearched)? {
-            if !known_positions.contains(&position) {
-                let certificate = ledger.read_certificate(position, head)?;
-                let CommitCertificate { entry, merkle_path, .. } = certificate
-                    .ok_or_else(|| io::Error::other("the trade index is ahead of the head"))?;
+        let candidates = find_candidates(ledger, index, &search.query, &mut unsearched)?;
+        let mut unknown_positions = candidates.clone();
+        unknown_positions.retain(|position| !known_positions.contains(position));
+        let mut certificates = ledger.iter_certificates(&unknown_positions, head);
+        for position in candidates {
+            if unknown_positions.binary_search(&position).is_ok() {
+                let CommitCertificate { entry, merkle_path, .. } =
+                    certificates.next().expect("each position has a certificate or an error")?;
                 if !search.query.matches(&entry.request) {
                     continue;
                 }

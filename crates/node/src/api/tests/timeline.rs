@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use kiravale_client::{Client, Error, Record, SubscriptionFilter};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
-use kiravale_types::{Entry, EntryKind, Position, SecretKey};
+use kiravale_types::{Entry, EntryKind, Position, SecretKey, Timestamp};
 
 use super::cluster::{Cluster, build_config, build_record, wait_for};
 use super::receipts::create_auditor;
@@ -131,4 +131,28 @@ async fn subscription_leaves_a_validator_that_withholds_a_matching_payload() {
     *cluster.validators[0].tampering.lock() = Some(super::lying_server::Tampering::Filter);
     let filter = SubscriptionFilter { kinds: vec![EntryKind::PaymentRelease], members: Vec::new() };
     assert_eq!(read_matches(&cluster, 0, &filter).await, expected);
+}
+
+#[tokio::test]
+async fn subscription_between_two_times_equals_a_linear_search_and_ends() {
+    let cluster = Cluster::start().await;
+    let (writer, (auditor, _)) = (cluster.create_client(1), create_auditor(&cluster));
+    for count in [3, 1, 4, 2] {
+        submit_all(
+            &writer,
+            (0..count).map(|_| Record::new(EntryKind::LetterOfCredit, "LC-1", "event")),
+        )
+        .await;
+    }
+    let entries = read_matches(&cluster, 0, &SubscriptionFilter::default()).await;
+    let bounds = entries.iter().flat_map(|it| [it.timestamp.0 - 1, it.timestamp.0]).map(Timestamp);
+    let bounds = std::collections::BTreeSet::from_iter(bounds);
+    for (&since, &until) in bounds.iter().flat_map(|since| bounds.iter().map(move |it| (since, it)))
+    {
+        let updates =
+            auditor.subscribe_between(Position(1), SubscriptionFilter::default(), since..until);
+        let found = wait_for(updates.map_ok(|update| update.entries).try_concat()).await.unwrap();
+        let expected = entries[1..].iter().filter(|it| (since..until).contains(&it.timestamp));
+        assert!(found.iter().eq(expected), "from {since} to {until}");
+    }
 }
