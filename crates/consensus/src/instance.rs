@@ -32,6 +32,11 @@ pub(crate) trait Instance: Send {
     /// comes from its log, and is durable and verified.
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message);
 
+    /// Returns the recipients of this validator's durable vote, or `None` for all validators.
+    fn route_own_vote(&mut self, _message: &Message) -> Option<ValidatorSet> {
+        None
+    }
+
     /// Runs the rules and timers.
     fn poll(&mut self, context: &mut Context) -> Option<Abort>;
 

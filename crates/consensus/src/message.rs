@@ -110,6 +110,8 @@ pub struct Heartbeat {
     pub is_voting: bool,
     /// Whether it would propose a seal into optimistic mode as the leader (S3).
     pub can_seal: bool,
+    /// O4: whether it has recently waited too long for a block's n accept votes.
+    pub needs_all_votes: bool,
     /// A4: the validator that leads instead of the sender, which is about to stop or is behind.
     pub successor: Option<ValidatorIndex>,
     /// Its rates.

@@ -4,6 +4,7 @@ use kiravale_kernel::{Verified, VoteLog, VoteMessage, Voter};
 use kiravale_types::VoteCertificate;
 
 use crate::dissemination::Environment;
+use crate::instance::{Context, Instance};
 use crate::{Message, Recipient, Record, StateRecord, SyncTicket};
 
 impl VoteLog for Environment {
@@ -21,10 +22,16 @@ impl VoteLog for Environment {
     }
 }
 
-/// Broadcasts the next vote that has become durable, and returns it for local delivery.
-pub(crate) fn release_synced(env: &mut Environment, voter: &mut Voter) -> Option<Message> {
+/// Sends the next vote that has become durable, and returns it for local delivery.
+pub(crate) fn release_synced(
+    Context { env, voter, .. }: &mut Context,
+    instance: &mut dyn Instance,
+) -> Option<Message> {
     let message = Message::from(&voter.release_synced(env)?);
-    env.send(Recipient::All, message.clone());
+    match instance.route_own_vote(&message) {
+        Some(peers) => peers.iter().for_each(|it| env.send(Recipient::One(it), message.clone())),
+        None => env.send(Recipient::All, message.clone()),
+    }
     Some(message)
 }
 

@@ -205,6 +205,13 @@ pub const ANSWER_BURST: Duration = ms(1000);
 /// The least that an answer costs, for its processing.
 pub const MIN_ANSWER_BYTES: usize = 4096;
 
+// Votes in optimistic mode (O4).
+
+/// By how much n accept votes may be later than q commit votes, for a block to do without the latter.
+pub const UNANIMITY_MARGIN: Duration = ms(50);
+/// How long all votes go to all validators after n accept votes were late.
+pub const VOTE_BROADCAST_DURATION: Duration = ms(10_000);
+
 // Complaints (A1, A2).
 
 /// The time between two complaints of one cause.

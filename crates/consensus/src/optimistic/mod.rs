@@ -2,12 +2,13 @@
 //!
 //! - The sequencer has new batches: it proposes a block with its accept vote (O1).
 //! - The next proposal builds to the same header: vote accept (O2).
-//! - q accept votes, a prepare certificate: vote commit (O2).
+//! - q accept votes, a prepare certificate: vote commit (O2), where that gains time (O4).
 //! - n accept votes or q commit votes: commit (O3).
 //! - An abort certificate: end the epoch (A2).
 
 mod complaints;
 mod sequencer;
+mod vote_routing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,9 +21,10 @@ use kiravale_types::{
 
 use self::complaints::{Complaints, PendingWork};
 use self::sequencer::Sequencer;
+use self::vote_routing::{VoteRouting, find_collectors};
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::tally::Tally;
-use crate::{FetchItem, Message, OptimisticProposal};
+use crate::{FetchItem, Message, OptimisticProposal, Recipient};
 
 pub(crate) struct Optimistic {
     epoch: Epoch,
@@ -33,6 +35,7 @@ pub(crate) struct Optimistic {
     proposed_tips: BTreeMap<ValidatorIndex, BatchId>,
     accept_votes: Tally,
     commit_votes: Tally,
+    routing: VoteRouting,
     started_at: Duration,
     pending_work: PendingWork,
     own_sequencer: Sequencer,
@@ -49,6 +52,7 @@ impl Optimistic {
             proposed_tips: BTreeMap::new(),
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
+            routing: VoteRouting::default(),
             started_at,
             pending_work: PendingWork::default(),
             own_sequencer: Sequencer::default(),
@@ -86,6 +90,7 @@ impl Optimistic {
         }
         self.proposed_tips.extend(block.inputs.tips.iter().map(|tip| (tip.owner, *tip)));
         self.accept_votes.insert(vote);
+        self.routing.insert_block(env, self.sequencer, block);
         self.proposals.insert(height, (proposal, env.get_time()));
     }
 
@@ -139,7 +144,8 @@ impl Optimistic {
         let heights: Vec<_> =
             self.accept_votes.iter_rounds_above(prepared_height, quorum).collect();
         for height in heights {
-            if let Some(certificate) = self.accept_votes.certify(env, height, quorum) {
+            if self.routing.is_commit_vote_due(env, Height(height))
+                && let Some(certificate) = self.accept_votes.certify(env, height, quorum) {
                 voter.insert_prepare(env, certificate);
                 voter.vote_commit(env);
             }
@@ -160,6 +166,13 @@ impl Optimistic {
             let certified_height = highest.map_or(0, |certificate| certificate.body.round);
             if let Some(certificate) = tally.certify_highest(env, certified_height, threshold) {
                 env.count_branch(branch);
+                // O4: the others may have none of these votes.
+                if self.sequencer == env.config.own_index
+                    && let Some((proposal, _)) = self.proposals.get(&Height(certificate.body.round))
+                    && find_collectors(env, self.sequencer, &proposal.block).is_some()
+                {
+                    env.send(Recipient::All, Message::from(&certificate));
+                }
                 chain.insert_certificate(env, certificate);
             }
         }
@@ -187,6 +200,7 @@ impl Optimistic {
         let height = context.chain.get_height();
         self.accept_votes.prune(height.0);
         self.commit_votes.prune(height.0);
+        self.routing.prune_routes(height);
         while self.proposals.first_key_value().is_some_and(|(&first, _)| first <= height) {
             self.proposals.pop_first();
         }
@@ -196,11 +210,13 @@ impl Optimistic {
 /// This validator's own messages have no upper limit, because after a power loss they are replayed
 /// before the blocks below them commit again, and no peer sends them again.
 fn is_height_relevant(context: &Context, from: ValidatorIndex, height: Height) -> bool {
-    let Context { env, chain, .. } = context;
+    context.chain.tree.is_within_depth(height)
+        || (from == context.env.config.own_index && height > get_certified_height(context))
+}
+
+fn get_certified_height(Context { chain, .. }: &Context) -> Height {
     let certificate = chain.get_highest_certificate(chain.get_committed().epoch);
-    let certified_height = Height(certificate.map_or(0, |certificate| certificate.body.round));
-    chain.tree.is_within_depth(height)
-        || (from == env.config.own_index && height > certified_height.max(chain.get_height()))
+    Height(certificate.map_or(0, |certificate| certificate.body.round)).max(chain.get_height())
 }
 
 impl Instance for Optimistic {
@@ -248,12 +264,17 @@ impl Instance for Optimistic {
             let epoch = context.voter.abort_epoch(certificate)?;
             return Some(self.build_abort(context, epoch));
         }
+        let tip = context.voter.get_accepted_tip();
         if self.sequencer == context.env.config.own_index {
-            let tip = context.voter.get_accepted_tip();
             self.own_sequencer.poll(context, self.epoch, tip);
         } else {
             while self.accept_next_block(context).is_some() {}
         }
+        if context.voter.get_accepted_tip() != tip {
+            self.routing.record_accept(&context.env);
+        }
+        let certified_height = get_certified_height(context);
+        self.routing.poll(&mut context.env, certified_height);
         self.prepare_blocks(context);
 
         // The wait for the seal is not the sequencer's doing.

@@ -141,6 +141,7 @@ impl Validator {
             is_behind: env.peers.is_behind(env.config.own_index),
             is_voting: self.recovery.get_phase() == Phase::Voting,
             can_seal: switch_policy.can_seal,
+            needs_all_votes: env.get_time() < env.timing.needs_all_votes_until,
             successor: env.peers.get_successor(env.config.own_index),
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,

@@ -38,6 +38,8 @@ pub(crate) struct Timing {
     /// F8: the time between two proposals. A block costs every validator the same, so this is the median
     /// of their pacing intervals.
     pub block_interval: Duration,
+    /// O4: until when heartbeats ask for every vote.
+    pub needs_all_votes_until: Duration,
 }
 
 impl Timing {
@@ -51,6 +53,7 @@ impl Timing {
             commit_timeout: config.parameters.progress_timeout,
             pacing_interval: config.get_min_pacing_interval(),
             block_interval: config.get_min_pacing_interval(),
+            needs_all_votes_until: Duration::ZERO,
         }
     }
 
