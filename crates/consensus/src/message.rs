@@ -112,6 +112,8 @@ pub struct Heartbeat {
     pub can_seal: bool,
     /// O4: whether it has recently waited too long for a block's n accept votes.
     pub needs_all_votes: bool,
+    /// F8: whether its next heartbeat to the receiver may wait for its next report of round trips.
+    pub is_link_quiet: bool,
     /// A4: the validator that leads instead of the sender, which is about to stop or is behind.
     pub successor: Option<ValidatorIndex>,
     /// Its rates.

@@ -34,6 +34,8 @@ pub const PACED_VALIDATOR_COUNT: u32 = 31;
 pub const MAX_PACING_INTERVAL: Duration = ms(100);
 /// Above this total rate of the lanes, heartbeats are twice as frequent, because they carry grants.
 pub const BUSY_BYTES_PER_S: u64 = 1_000_000;
+/// Below this one, the links of a larger set than [`PACED_VALIDATOR_COUNT`] may be quiet.
+pub const QUIET_BYTES_PER_S: u64 = RESERVED_BYTES_PER_S / 8;
 
 // Grants (F3).
 

@@ -329,6 +329,8 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         build_duration_ms: values[22] as u32,
         successor: (values[31] % 8).checked_sub(1).map(|index| ValidatorIndex(index as u16)),
         can_seal: values[22] % 2 == 1,
+        needs_all_votes: values[22] % 3 == 1,
+        is_link_quiet: values[22] % 5 == 1,
         pacing_interval_ms: values[13] as u8,
         wall_clock: Timestamp(values[14]),
         sent_at_us: values[15],

@@ -123,6 +123,8 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             build_duration_ms: 1,
             successor: None,
             can_seal: true,
+            needs_all_votes: false,
+            is_link_quiet: false,
             pacing_interval_ms: 20,
             wall_clock: Timestamp(1),
             sent_at_us,

@@ -23,6 +23,7 @@ use self::complaints::{Complaints, PendingWork};
 use self::sequencer::Sequencer;
 use self::vote_routing::{VoteRouting, find_collectors};
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
+use crate::policy::PROCESSING_MARGIN;
 use crate::tally::Tally;
 use crate::{FetchItem, Message, OptimisticProposal, Recipient};
 
@@ -85,12 +86,15 @@ impl Optimistic {
             return;
         }
         chain.tree.insert_block(env, vote.body.digest, block);
+        self.routing.insert_block(env, self.sequencer, block);
+        lanes.votes_expected_until =
+            (env.get_time() + env.timing.block_interval + PROCESSING_MARGIN)
+                * u32::from(self.routing.are_all_votes_expected(height));
         if height.0 - chain.get_height().0 <= env.config.parameters.proposal_window {
             lanes.prefetch_tips(env, &block.inputs.tips, [self.sequencer].into_iter().collect());
         }
         self.proposed_tips.extend(block.inputs.tips.iter().map(|tip| (tip.owner, *tip)));
         self.accept_votes.insert(vote);
-        self.routing.insert_block(env, self.sequencer, block);
         self.proposals.insert(height, (proposal, env.get_time()));
     }
 
@@ -145,7 +149,8 @@ impl Optimistic {
             self.accept_votes.iter_rounds_above(prepared_height, quorum).collect();
         for height in heights {
             if self.routing.is_commit_vote_due(env, Height(height))
-                && let Some(certificate) = self.accept_votes.certify(env, height, quorum) {
+                && let Some(certificate) = self.accept_votes.certify(env, height, quorum)
+            {
                 voter.insert_prepare(env, certificate);
                 voter.vote_commit(env);
             }
@@ -252,6 +257,15 @@ impl Instance for Optimistic {
                 self.abort = context.env.require_verified(from, verified).filter(|_| !is_exempt);
             }
             _ => {}
+        }
+    }
+
+    fn route_own_vote(&mut self, message: &Message) -> Option<ValidatorSet> {
+        match message {
+            Message::Vote(vote) if vote.body.kind == VoteKind::Accept => {
+                self.routing.route_vote(vote)
+            }
+            _ => None,
         }
     }
 

@@ -33,7 +33,10 @@ impl VoteRouting {
         if let Some(round_trip) = predict_unanimous_round_trip(env, sequencer) {
             let route = VoteRoute {
                 collectors: find_collectors(env, sequencer, block),
-                deadline: env.get_time() + round_trip + PROCESSING_MARGIN + 3 * env.get_congestion(),
+                deadline: env.get_time()
+                    + round_trip
+                    + PROCESSING_MARGIN
+                    + 3 * env.get_congestion(),
                 sent_vote: None,
             };
             self.routes.insert(block.header.height, route);
@@ -46,6 +49,11 @@ impl VoteRouting {
         route.collectors.inspect(|_| route.sent_vote = Some(*vote))
     }
 
+    /// Returns whether every validator should receive n accept votes for the block at `height`.
+    pub fn are_all_votes_expected(&self, height: Height) -> bool {
+        self.routes.get(&height).is_some_and(|route| route.collectors.is_none())
+    }
+
     pub fn record_accept(&mut self, env: &Environment) {
         self.accepted_at = env.get_time();
     }
@@ -54,9 +62,14 @@ impl VoteRouting {
     /// waits for the next accept vote, whose sync and packets it then shares.
     pub fn is_commit_vote_due(&self, env: &mut Environment, height: Height) -> bool {
         self.routes.get(&height).is_none_or(|route| {
-            route.collectors.is_none()
-                && (self.accepted_at == env.get_time()
-                    || env.is_due(self.accepted_at + env.timing.block_interval * 3 / 2))
+            match route.collectors {
+                // Any other validator has a quorum's votes only if their signers found the block late.
+                Some(collectors) => !collectors.contains(env.config.own_index),
+                None => {
+                    self.accepted_at == env.get_time()
+                        || env.is_due(self.accepted_at + env.timing.block_interval * 3 / 2)
+                }
+            }
         })
     }
 
@@ -71,7 +84,8 @@ impl VoteRouting {
         if oldest.is_some_and(|(_, route)| env.is_due(route.deadline)) {
             env.count_branch("unanimity_late");
             env.timing.needs_all_votes_until = env.get_time() + VOTE_BROADCAST_DURATION;
-            for vote in std::mem::take(&mut self.routes).into_values().filter_map(|it| it.sent_vote) {
+            for vote in std::mem::take(&mut self.routes).into_values().filter_map(|it| it.sent_vote)
+            {
                 env.send(Recipient::All, Message::Vote(vote));
             }
         }

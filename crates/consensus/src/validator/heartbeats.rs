@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use kiravale_types::ValidatorIndex;
+use kiravale_types::{Mode, ValidatorIndex};
 
 use super::Validator;
 use crate::dissemination::flow::Slack;
-use crate::dissemination::lane::needs_statements;
 use crate::instance::Context;
-use crate::policy::{BUSY_BYTES_PER_S, PROCESSING_MARGIN, ROUND_TRIP_REPORT_INTERVAL};
+use crate::policy::{
+    BUSY_BYTES_PER_S, PROCESSING_MARGIN, QUIET_BYTES_PER_S, ROUND_TRIP_REPORT_INTERVAL,
+};
 use crate::{FlowReport, Heartbeat, Message, Phase, Recipient, Record, StateRecord};
 
 #[derive(Default)]
@@ -17,9 +18,15 @@ pub(super) struct HeartbeatTimers {
     round_trips_at: Duration,
     /// [`Heartbeat::is_download_only`] of the last heartbeat to all peers.
     was_download_only: bool,
+    /// The sequencer, while the links to all other peers are quiet (F8).
+    sole_frequent_peer: Option<ValidatorIndex>,
 }
 
 impl HeartbeatTimers {
+    fn is_link_quiet(&self, peer: ValidatorIndex) -> bool {
+        self.sole_frequent_peer.is_some_and(|sequencer| peer != sequencer)
+    }
+
     pub fn send_heartbeats_now(&mut self) {
         self.heartbeat_at = Duration::ZERO;
     }
@@ -31,7 +38,8 @@ impl HeartbeatTimers {
 }
 
 impl Validator {
-    pub(super) fn poll_heartbeats(&mut self) {
+    /// Under load, a heartbeat that is nearly due leaves at once if `is_voting`, and shares the vote's packets.
+    pub(super) fn poll_heartbeats(&mut self, is_voting: bool) {
         let Context { env, lanes, chain, switch_policy, voter, .. } = &mut self.context;
         let is_download_only = env.fetcher.selector.is_downloading
             && (!voter.is_enabled() || env.peers.is_far_behind(env.config.own_index));
@@ -41,7 +49,10 @@ impl Validator {
         // Peers learn of a burst at once, so that they stop choosing this validator as a relay.
         let is_burst = self.uplink.own_lane.declared_demand
             > BUSY_BYTES_PER_S.max(self.uplink.own_demand.saturating_mul(2));
-        if !is_burst && !env.is_due(self.heartbeat_timers.heartbeat_at) {
+        let is_urgent = is_burst || self.heartbeat_timers.heartbeat_at.is_zero();
+        let is_shared = is_voting && env.grants.get_total_rate() > BUSY_BYTES_PER_S;
+        let lead_time = env.config.parameters.min_pacing_interval * u32::from(is_shared);
+        if !is_urgent && !env.is_due(self.heartbeat_timers.heartbeat_at.saturating_sub(lead_time)) {
             return;
         }
         env.timing.update_times(&env.config, &env.peers, &env.backlog, env.get_time());
@@ -58,14 +69,21 @@ impl Validator {
             env.request_sync();
         }
         let interval = env.config.parameters.heartbeat_interval / if is_busy { 2 } else { 1 };
-        self.heartbeat_timers.heartbeat_at = env.get_time() + interval;
+        self.heartbeat_timers.heartbeat_at = env.get_time() + interval + lead_time / 2;
         env.is_due(self.heartbeat_timers.heartbeat_at);
+        // O4: only a block's collectors receive its votes.
+        if let Some(head) = chain.get_head()
+            && head.header.epoch >= env.get_committee().get_first_epoch()
+        {
+            head.votes.iter_signers().for_each(|it| env.peers.record_vote(it, head.header.height));
+        }
         let is_active = |&peer: &ValidatorIndex| {
             let lag = chain.compute_lag(env.peers.get_voted_height(peer), env.get_time());
             peer == env.config.own_index || lag <= env.timing.quorum_round_trip + PROCESSING_MARGIN
         };
         let active_voters = env.get_committee().iter_validators().filter(is_active).collect();
         lanes.set_active_voters(env, active_voters);
+        lanes.update_verification_role(env);
         switch_policy.observation.sample_peers(env);
         let is_report_due = self.heartbeat_timers.round_trips_at <= env.get_time();
         let leader = self.instance.get_summary().leader.unwrap_or(env.slack.leader);
@@ -78,10 +96,17 @@ impl Validator {
         }
         let was_download_only =
             std::mem::replace(&mut self.heartbeat_timers.was_download_only, is_download_only);
+        let is_quiet = env.peers.are_quiet_links_permitted()
+            && self.instance.get_summary().mode != Mode::Bft
+            && leader != env.config.own_index
+            && env.peers.get_healthy().len() == env.get_committee().get_size()
+            && env.grants.get_total_rate().max(self.uplink.own_demand) < QUIET_BYTES_PER_S
+            && !(is_urgent || env.grants.is_overloaded);
+        self.heartbeat_timers.sole_frequent_peer = is_quiet.then_some(leader);
         for peer in env.get_committee().iter_validators() {
             let is_download_link = (is_download_only && was_download_only)
                 || self.context.env.peers.is_download_only(peer);
-            if is_report_due || !is_download_link {
+            if is_report_due || !(is_download_link || self.heartbeat_timers.is_link_quiet(peer)) {
                 self.send_heartbeat(peer);
             }
         }
@@ -127,7 +152,7 @@ impl Validator {
             received_slot,
             unprocessed_count,
             is_lane_dominant: env.grants.is_own_lane_dominant,
-            needs_statements: needs_statements(env),
+            needs_statements: lanes.needs_statements(env),
             is_subscribed: !env.peers.is_far_behind(env.config.own_index),
             is_downloading: env.fetcher.selector.is_downloading,
         };
@@ -142,6 +167,7 @@ impl Validator {
             is_voting: self.recovery.get_phase() == Phase::Voting,
             can_seal: switch_policy.can_seal,
             needs_all_votes: env.get_time() < env.timing.needs_all_votes_until,
+            is_link_quiet: self.heartbeat_timers.is_link_quiet(peer),
             successor: env.peers.get_successor(env.config.own_index),
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,

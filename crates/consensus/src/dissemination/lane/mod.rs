@@ -22,8 +22,7 @@ use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, Va
 use self::announcer::{Announcer, send_announcements};
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
-use self::verification::is_designated_verifier;
-pub(crate) use self::verification::needs_statements;
+use self::verification::{VerificationRole, is_designated_verifier, is_saturated};
 use crate::dissemination::Environment;
 use crate::policy::{
     AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP,
@@ -56,6 +55,10 @@ pub(crate) struct Lanes {
     leader: Option<ValidatorIndex>,
     /// Until this time this validator is a designated verifier.
     designated_until: Duration,
+    /// It applies until `votes_expected_until`.
+    verification_role: Option<VerificationRole>,
+    /// O4: until this time, blocks are expected to bring the accept votes of all validators.
+    pub votes_expected_until: Duration,
     /// F6: the validators that have voted for the recent blocks. A quorum needs none of the others.
     active_voters: ValidatorSet,
     /// F6: the lanes that reach no quorum of active voters without fetches.
@@ -86,6 +89,8 @@ impl Lanes {
             proposers: ValidatorSet::default(),
             leader: None,
             designated_until: Duration::ZERO,
+            verification_role: None,
+            votes_expected_until: Duration::ZERO,
             active_voters: ValidatorSet::default(),
             late_lanes: ValidatorSet::default(),
             available_only_until: Duration::ZERO,
@@ -138,9 +143,8 @@ impl Lanes {
         self.overdue_jobs.remove(id);
         // The statement of any other validator would arrive after the f + 1 that its peers need,
         // unless the verifiers are saturated.
-        let is_statement_useful = self.is_expected_verifier(env)
-            || id.owner == env.config.own_index
-            || needs_statements(env);
+        let is_statement_useful =
+            self.is_expected_verifier(env) || id.owner == env.config.own_index || is_saturated(env);
         let lane = self.lanes.get_mut(id.owner.as_usize());
         let is_held = lane.is_some_and(|lane| lane.set_verified(env, id, is_valid));
         if is_held && is_valid && is_statement_useful {

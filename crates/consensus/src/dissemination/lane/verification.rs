@@ -7,9 +7,38 @@ use super::slots::Validity;
 use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::flow::Job;
-use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
+use crate::dissemination::peers::select_lowest;
+use crate::policy::{HIDDEN_DETOUR, IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
+
+/// What a validator does with a batch while all n validators vote.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum VerificationRole {
+    /// It is as near to the sequencer as the nearest f + 1, and verifies.
+    Verifier,
+    /// It relies on their votes, which follow the proposal closely.
+    Dependent,
+}
 
 impl Lanes {
+    /// Runs once per heartbeat.
+    pub fn update_verification_role(&mut self, env: &Environment) {
+        let mut reports =
+            env.peers.get_alive().iter().filter_map(|it| env.peers.get_flow_report(it));
+        let owes_statements =
+            self.is_expected_verifier(env) && reports.any(|report| report.needs_statements);
+        self.verification_role = choose_verification_role(env, env.slack.leader)
+            .map(|role| if owes_statements { VerificationRole::Verifier } else { role });
+    }
+
+    /// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
+    pub fn needs_statements(&self, env: &Environment) -> bool {
+        self.get_verification_role(env).is_none() && is_saturated(env)
+    }
+
+    fn get_verification_role(&self, env: &Environment) -> Option<VerificationRole> {
+        self.verification_role.filter(|_| env.get_time() < self.votes_expected_until)
+    }
+
     /// Returns whether peers rely on this validator's statements.
     pub(super) fn is_expected_verifier(&self, env: &Environment) -> bool {
         self.is_leader(env) || env.get_time() < self.designated_until
@@ -17,7 +46,10 @@ impl Lanes {
 
     /// Verifies a held batch, unless this validator relies on others for that.
     pub(super) fn handle_unverified_batch(&mut self, env: &mut Environment, id: &BatchId) {
-        let is_verifier = self.is_expected_verifier(env) || !needs_statements(env);
+        let is_verifier = match self.get_verification_role(env) {
+            Some(role) => role == VerificationRole::Verifier,
+            None => self.is_expected_verifier(env) || !is_saturated(env),
+        };
         if is_verifier && !self.is_catching_up {
             let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
             self.verify_locally(env, id, is_needed || self.is_leader(env));
@@ -61,8 +93,29 @@ impl Lanes {
     }
 }
 
-/// Statements save processor time and cost latency and bytes, so only a loaded validator uses them.
-pub(crate) fn needs_statements(env: &Environment) -> bool {
+/// A dependent is farther from `sequencer` than the verifiers by a margin, so no two validators wait for
+/// each other. No validator has a role if all are about equally far.
+fn choose_verification_role(
+    env: &Environment,
+    sequencer: ValidatorIndex,
+) -> Option<VerificationRole> {
+    let (peers, own_index) = (&env.peers, env.config.own_index);
+    let get_distance = |validator| peers.get_link_delay(sequencer, validator);
+    let validators = env.get_committee().iter_validators();
+    let weak_quorum = env.get_committee().get_weak_quorum();
+    let radius = select_lowest(validators.clone().map(get_distance), weak_quorum)? + HIDDEN_DETOUR;
+    let verifiers = validators.clone().filter(|&it| get_distance(it) <= radius);
+    if get_distance(own_index) <= radius {
+        return (verifiers.count() < validators.count()).then_some(VerificationRole::Verifier);
+    }
+    let arrivals = verifiers.map(|it| get_distance(it) + peers.get_link_delay(it, own_index));
+    let tolerance =
+        env.slack.get_slack(peers, sequencer, own_index) + HIDDEN_DETOUR + 2 * env.get_congestion();
+    (select_lowest(arrivals, weak_quorum)? <= get_distance(own_index) + tolerance)
+        .then_some(VerificationRole::Dependent)
+}
+
+pub(super) fn is_saturated(env: &Environment) -> bool {
     let backlog = env.backlog.mean.max(env.backlog.get_verification_backlog(env.get_time()));
     backlog + 2 * env.get_congestion() > IDLE_BACKLOG
 }

@@ -12,7 +12,9 @@ use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::{compute_median, select_lowest};
 pub(crate) use self::slowness::{is_own_candidacy_slow, is_peer_slow, is_round_trip_slow};
 pub(crate) use self::timing::Timing;
-use crate::policy::{DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT};
+use crate::policy::{
+    DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT, PACED_VALIDATOR_COUNT, ROUND_TRIP_REPORT_INTERVAL,
+};
 use crate::reindexing::Reindexing;
 use crate::{Config, FlowReport, Heartbeat, Parameters};
 
@@ -177,7 +179,23 @@ impl Peers {
         let download_deadline = self.download_only_at.map(|time| {
             (time + self.get_round_trip(peer) + timeout).min(heard_at + DOWNLOAD_SILENCE_TIMEOUT)
         });
-        download_deadline.unwrap_or_default().max(heard_at + timeout)
+        download_deadline.unwrap_or_default().max(self.get_silence_start(peer) + timeout)
+    }
+
+    /// F8: returns whether the set is so large that heartbeats between all pairs dominate its cost.
+    pub fn are_quiet_links_permitted(&self) -> bool {
+        self.peers.len() > PACED_VALIDATOR_COUNT as usize
+    }
+
+    /// Returns the time from which the silence of `peer` counts. It is later on a quiet link.
+    fn get_silence_start(&self, peer: ValidatorIndex) -> Duration {
+        let pause = ROUND_TRIP_REPORT_INTERVAL.saturating_sub(self.parameters.heartbeat_interval);
+        match &self.peers[peer.as_usize()].heartbeat {
+            Some((last, received_at)) if last.is_link_quiet && self.are_quiet_links_permitted() => {
+                self.get_heard_at(peer).max(*received_at + pause)
+            }
+            _ => self.get_heard_at(peer),
+        }
     }
 
     pub fn set_own_stage(&mut self, stage: SyncStage) {
@@ -209,7 +227,7 @@ impl Peers {
     pub fn is_stalled(&self, peer: ValidatorIndex) -> bool {
         let Peer { lag, advanced_at, .. } = self.peers[peer.as_usize()];
         let get_age = |time| self.refreshed_at.saturating_sub(time);
-        lag.min(get_age(advanced_at)).max(get_age(self.get_heard_at(peer)))
+        lag.min(get_age(advanced_at)).max(get_age(self.get_silence_start(peer)))
             > self.parameters.stall_timeout
     }
 
@@ -365,7 +383,7 @@ impl Peers {
 
     /// Returns the larger of the lag and the silence of `peer`, which S2 limits.
     pub fn get_delay(&self, peer: ValidatorIndex) -> Duration {
-        self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_heard_at(peer)))
+        self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_silence_start(peer)))
     }
 
     /// A4: returns the validator that leads instead of `peer`, if that is about to stop or is behind.
