@@ -111,11 +111,9 @@ fn rotation_loses_no_request_and_costs_no_timeout() {
     }
 }
 
-/// K371: at some start times a set change takes two or three further message delays.
 #[test]
-#[should_panic(expected = "the highest latency is")]
 fn rotation_stays_within_eight_delays_at_any_start_time() {
-    for offset_ms in [1650, 9680, 14_060] {
+    for offset_ms in [1650, 9680, 14_060].into_iter().chain((1..=12).map(|index| index * 730)) {
         for role in [0, 3] {
             run_distant(4, |script| {
                 script.run_for_ms(offset_ms)?;

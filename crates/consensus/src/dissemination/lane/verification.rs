@@ -88,6 +88,7 @@ impl Lanes {
             && env.backlog.iter_verifications().all(|running| running != *id)
         {
             env.backlog.start_job(Job::Verification(*id), env.get_time());
+            env.count_branch("batch_verified");
             env.push_action(Action::VerifyBatch { batch, is_urgent });
         }
     }
