@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from devnet import EXECUTABLE, REPOSITORY
-from kiravale import crypto
+from kiravale import StreamProof, crypto
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import (
     VOTE_TAG,
@@ -63,6 +63,13 @@ from kiravale.receipt import (
     SignedReceipt,
 )
 from kiravale.request import Entry, EntryKind, Envelope, Request, compute_link
+from kiravale.stream import (
+    AppliedUpdate,
+    AppliedUpdates,
+    EnvelopeUpdate,
+    StreamCondition,
+    StreamRejection,
+)
 
 #: The path of a vector without its suffix, and its content.
 Vectors = Iterator[tuple[str, object]]
@@ -490,6 +497,65 @@ def generate_absence_evidence() -> Vectors:
     }.items()
 
 
+def generate_streams() -> Vectors:
+    seed = crypto.compute_hash("kiravale/stream-name/v1", LEDGER_ID + encode_binary("invoice"))
+    name_key, plain = Ed25519PrivateKey.from_private_bytes(seed), build_request().envelope
+    request_key = plain.client + plain.request_id.bytes
+    proof = name_key.sign(
+        crypto.build_statement("kiravale/stream-creation/v1", LEDGER_ID, request_key)
+    )
+    update = EnvelopeUpdate(None, name_key.public_key().public_bytes_raw(), 0, (1, 0), proof)
+    stream_id = update.compute_stream_id(LEDGER_ID)
+    applied = AppliedUpdates(0, (AppliedUpdate(1, None, (0,)),))
+    cause = StreamRejection(0, StreamCondition.VERSION, 1, 2, 3)
+
+    def certify_outcome(
+        outcome: AppliedUpdates | StreamRejection, author: str = "c0"
+    ) -> CommitCertificate:
+        request = build_request(author=author, streams=(update,))
+        return certify_request(
+            Request.from_parts(request.envelope, request.signature, request.payload, outcome)
+        )
+
+    record, rejection = certify_outcome(applied), certify_outcome(cause)
+
+    def sign_search(name: str, *positions: int) -> SignedReceipt:
+        search = SearchContent(stream_id, max(positions, default=0), 7, positions, ())
+        receipt = Receipt(bytes(32), record.head, search)
+        return SignedReceipt(
+            receipt, get_public_key(name), sign_statement(name, RECEIPT_TAG, receipt)
+        )
+
+    def accuse_absence(omitted: CommitCertificate) -> Evidence:
+        read = FalseRead(sign_search("v2"), OmittedEntry.from_certificate(omitted))
+        return accuse(FalseResponse(read, None))
+
+    receipts = (sign_search("v0", 4), sign_search("v3", 4))
+    history = StreamProof(1, "invoice", record.head, (record,), receipts, ())
+    absence = replace(history, entries=(), receipts=(sign_search("v0"), sign_search("v1")))
+    yield from {
+        "valid/stream-record": record,
+        "valid/stream-rejection": rejection,
+        "valid/stream-proof": history,
+        "valid/stream-proof-of-absence": absence,
+        "valid/stream-evidence-omitted-record": accuse_absence(record),
+        "invalid/stream-evidence-omitted-rejection": accuse_absence(rejection),
+        "invalid/stream-copied-name-proof": certify_outcome(applied, "c1"),
+        "invalid/stream-rejection-as-record": replace(rejection, entry=record.entry),
+        "invalid/stream-version": edit_json(record, "entry.request.applied.updates.0.version", 2),
+        "invalid/stream-winner": edit_json(
+            rejection, "entry.request.rejection.cause.last_writer", 1
+        ),
+        "invalid/stream-proof-other-name": replace(history, name="@Bank 0/invoice"),
+        "invalid/stream-proof-without-last-record": replace(history, entries=()),
+        "invalid/stream-proof-with-rejection": replace(history, entries=(rejection,)),
+        "invalid/stream-proof-repeated-signer": replace(history, receipts=receipts[:1] * 2),
+        "invalid/stream-proof-signers-of-two-sets": replace(
+            history, receipts=(receipts[1], sign_search("v4", 4))
+        ),
+    }.items()
+
+
 def write_vectors(output_directory: Path) -> None:
     vectors = [
         ("genesis", GENESIS),
@@ -500,6 +566,7 @@ def write_vectors(output_directory: Path) -> None:
         *generate_batch_evidence(),
         *generate_read_evidence(),
         *generate_absence_evidence(),
+        *generate_streams(),
     ]
     for directory in output_directory.glob("*/"):
         shutil.rmtree(directory)

@@ -33,7 +33,7 @@ from kiravale import (
     SignerError,
 )
 from kiravale.encoding import ByteReader
-from kiravale.request import Entry, compute_link, read_submitted_envelope
+from kiravale.request import Entry, compute_link, read_submission
 
 RUST_DRIVER = REPOSITORY / "target/debug/examples/ordered_calls"
 FAULTS = ["invalid_signature", "signer_error", "expiry"]
@@ -332,7 +332,7 @@ def test_a_backlog_keeps_its_order_if_another_client_records_one_of_its_ids(
     async def withhold_request(call: Call, message: Any) -> None:
         """As a faulty validator can."""
         if call.method in {"Submit", "SubmitStream"} and message.request:
-            request_id = read_submitted_envelope(ByteReader(message.request)).request_id
+            request_id = read_submission(ByteReader(message.request)).envelope.request_id
             while len(withheld_ids) > 1:  # noqa: ASYNC110
                 await asyncio.sleep(0.01)
             if request_id == records[-1].request_id:

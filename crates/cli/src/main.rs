@@ -5,6 +5,7 @@ mod descriptor;
 mod output;
 mod record;
 mod signals;
+mod stream_text;
 
 use std::process::ExitCode;
 
@@ -15,7 +16,7 @@ use tokio::runtime::Builder;
 use commands::{
     audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
     export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
-    storage_secret, submit, subscribe, timeline, token, trust, verify,
+    storage_secret, stream, submit, subscribe, timeline, token, trust, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -61,6 +62,8 @@ enum Command {
     Get(get::Arguments),
     /// Print every entry of one trade
     Timeline(timeline::Arguments),
+    /// Print the version, the writers and the records of one stream
+    Stream(stream::Arguments),
     /// Print the entries that match a filter, as the ledger grows
     Subscribe(subscribe::Arguments),
     /// Follow, compare or verify ledgers
@@ -80,7 +83,7 @@ enum Command {
     /// List, download or submit evidence against validators
     #[command(subcommand)]
     Evidence(evidence::Arguments),
-    /// Verify a commit certificate or an evidence file offline
+    /// Verify a commit certificate, a stream proof or an evidence file offline
     Verify(verify::Arguments),
     /// Register and revoke keys, and propose, approve and list changes to the validators
     Governance(governance::Arguments),
@@ -111,6 +114,8 @@ fn main() -> ExitCode {
             output::print_error(&error);
             if error.is::<verify::Undecided>() {
                 verify::Undecided::EXIT_CODE.into()
+            } else if error.is::<stream::StreamRejected>() {
+                stream::StreamRejected::EXIT_CODE.into()
             } else if error.is::<audit::IncompleteAudit>() {
                 audit::IncompleteAudit::EXIT_CODE.into()
             } else if error.is::<kiravale_node::UnknownEnd>() {
@@ -141,6 +146,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::LedgerId(arguments) => trust::print_ledger_id(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Timeline(arguments) => run_async(timeline::print_timeline(&arguments)),
+        Command::Stream(arguments) => run_async(stream::print_stream(&arguments)),
         Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),
         Command::Audit(arguments) => audit::run_audit(&arguments),
         Command::Export(arguments) => run_parallel(export::export_range(&arguments)),

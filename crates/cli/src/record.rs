@@ -3,12 +3,14 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use kiravale_client::Consortium;
 use kiravale_types::encoding::format_json;
 use kiravale_types::{CommitCertificate, Committee, EntryKind, Timestamp};
 
+use crate::commands::stream::StreamRejected;
 use crate::output::{OutputFile, escape_text, print_json, print_line};
+use crate::stream_text::{describe_rejection, describe_streams};
 
 /// The text form shows this much of a payload.
 pub const MAX_PAYLOAD_PREVIEW_BYTES: usize = 2_048;
@@ -70,6 +72,7 @@ impl RecordOutput {
             file.write_content(format_json(&certificate.clone().into_lowest_version()))?;
         }
         if let Some(file) = self.payload_file {
+            require_record(certificate, consortium)?;
             file.write_content(certificate.entry.request.get_payload())?;
         }
         if self.is_json {
@@ -81,6 +84,15 @@ impl RecordOutput {
     }
 }
 
+/// Fails with [`StreamRejected`] if `certificate` is that of a rejection.
+pub fn require_record(certificate: &CommitCertificate, consortium: &Consortium) -> Result<()> {
+    let entry = &certificate.entry;
+    let Some(cause) = describe_rejection(entry, &consortium.get_committee()) else { return Ok(()) };
+    let (request_id, position) = (entry.request.get_key().request_id, entry.position);
+    Err(anyhow!("{cause}; the rejection of request {request_id} is final, at position {position}")
+        .context(StreamRejected))
+}
+
 /// Returns the name of `kind` in JSON and in `--kind`.
 pub fn format_kind(kind: EntryKind) -> String {
     serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
@@ -90,6 +102,7 @@ impl fmt::Display for RecordText<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let CommitCertificate { entry, head, member, .. } = self.certificate;
         let envelope = entry.request.to_envelope();
+        let is_rejection = entry.request.get_kind() == EntryKind::Rejection;
         let votes = format!(
             "{} {:?} votes of {} validators, at height {} in epoch {}",
             head.votes.signatures.len(),
@@ -102,7 +115,8 @@ impl fmt::Display for RecordText<'_> {
             ("position", Some(entry.position.to_string())),
             ("height", Some(entry.height.to_string())),
             ("timestamp", Some(format_timestamp(entry.timestamp))),
-            ("kind", Some(format_kind(envelope.kind))),
+            ("kind", Some(format_kind(entry.request.get_kind()))),
+            ("rejected_kind", is_rejection.then(|| format_kind(envelope.kind))),
             ("trade_id", Some(envelope.trade_id)),
             ("request_id", Some(envelope.request_id.to_string())),
             ("after", envelope.after.map(|request_id| request_id.to_string())),
@@ -111,13 +125,17 @@ impl fmt::Display for RecordText<'_> {
             ("ledger_id", Some(envelope.ledger_id.to_string())),
             ("certified_by", Some(votes)),
         ];
-        for (name, value) in fields {
+        let streams = describe_streams(entry, self.committee).into_iter();
+        for (name, value) in fields.into_iter().chain(streams.map(|line| ("stream", Some(line)))) {
             if let Some(value) = value {
                 writeln!(formatter, "{name:<13} {}", escape_text(&value))?;
             }
         }
         let (length, digest) = (envelope.payload_length, envelope.payload_digest);
         write!(formatter, "{:<13} {length} bytes, SHA-256 {digest}", "payload")?;
+        if is_rejection {
+            return write!(formatter, "\n  (not recorded)");
+        }
         write_payload_preview(formatter, entry.request.get_payload())
     }
 }

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::{maybe_done, poll_immediate};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
+use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Committee, EntryKind, Envelope, Position, Request,
     RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
@@ -50,6 +51,9 @@ pub struct Record {
     /// The id of a record of the same member that must precede this one, whichever client submits it.
     /// Until that is recorded this one is retried, and may expire. Ordered mode does not allow it.
     pub after: Option<RequestId>,
+    /// Up to 8 streams that the record updates. If a condition of one fails, none changes, and the
+    /// submission ends with [`Error::StreamRejected`].
+    pub streams: Vec<StreamUpdate>,
 }
 
 struct Shared {
@@ -67,12 +71,33 @@ impl Record {
     /// Returns a record with a new UUIDv7 as its id.
     pub fn new(kind: EntryKind, trade_id: impl Into<String>, payload: impl Into<Bytes>) -> Self {
         let request_id = RequestId::generate();
-        Self { request_id, kind, trade_id: trade_id.into(), payload: payload.into(), after: None }
+        Self {
+            request_id,
+            kind,
+            trade_id: trade_id.into(),
+            payload: payload.into(),
+            after: None,
+            streams: Vec::new(),
+        }
     }
 
     /// Replaces the id with the member's own UUID, such as a payment's UETR.
     pub fn with_request_id(self, request_id: impl Into<RequestId>) -> Self {
         Self { request_id: request_id.into(), ..self }
+    }
+
+    /// Adds `update` to [`Record::streams`].
+    pub fn with_stream(mut self, update: StreamUpdate) -> Self {
+        self.streams.push(update);
+        self
+    }
+
+    fn check_after(&self) -> Result<(), Error> {
+        match self.after {
+            Some(id) if id == self.request_id => Err(Error::After("it equals request_id")),
+            Some(id) if id.is_label() => Err(Error::After("it has the form of a label")),
+            _ => Ok(()),
+        }
     }
 
     /// Sets [`Record::after`].
@@ -143,9 +168,15 @@ impl Client {
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
     /// waits while `max_pending_requests` submissions are pending. It fails only if `record` is
     /// invalid or cannot be signed: the [`Submission`] returns every other error.
+    ///
+    /// An update of a stream follows this client's pending update of an earlier version, and fails with
+    /// [`Error::PredecessorFailed`] unless that is recorded.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
         if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(&None, record).await
+            self.queue_ordered_record(Some(ChainKey::Client), record).await
+        } else if !record.streams.is_empty() {
+            record.check_after()?;
+            self.queue_ordered_record(None, record).await
         } else {
             self.queue_unordered_record(record).await
         }
@@ -181,7 +212,8 @@ impl Client {
         if is_recorded {
             return self.queue_unordered_record(record).await;
         }
-        self.queue_ordered_record(&Some(record.trade_id.as_str().into()), record).await
+        self.queue_ordered_record(Some(ChainKey::Trade(record.trade_id.as_str().into())), record)
+            .await
     }
 
     async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
@@ -209,27 +241,31 @@ impl Client {
 
     async fn queue_ordered_record(
         &self,
-        key: &ChainKey,
-        record: Record,
+        key: Option<ChainKey>,
+        mut record: Record,
     ) -> Result<Submission, Error> {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, submission) = Submission::open_channel();
         let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
         let mut permit = Box::pin(maybe_done(unconstrained(capacity.clone().acquire_owned())));
+        let is_stream_chain = key.is_none();
         let entry = {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, record.request_id, caller)
+            chains.add_call(key, &record, caller)
         };
-        let Some(entry) = entry else {
+        let Some((entry, prerequisites)) = entry else {
             drop(permit);
             if !submission.outcome.is_empty() {
                 // A caller that retries at once must not starve the task that ends the failure.
                 yield_now().await;
             }
-            return Ok(Submission { retried_record: Some(record), ..submission });
+            let updates = self.resolve_updates(&record).await?;
+            return Ok(Submission { retried_record: Some((record, updates)), ..submission });
         };
+        // Such a chain has taken it as the record's dependency.
+        record.after.take_if(|_| is_stream_chain);
         // Dropping this call must fail its entry at once, so the task does not own that.
         let (entry, client) = (Arc::new(Mutex::new(Some(entry))), self.clone());
         let weak_entry = Arc::downgrade(&entry);
@@ -237,6 +273,13 @@ impl Client {
             permit.as_mut().await;
             let permit = permit.as_mut().take_output()?.ok()?;
             consume_budget().await;
+            for outcome in prerequisites {
+                if !matches!(outcome.await, Ok(Ok(_))) {
+                    let entry = weak_entry.upgrade()?.lock().take()?;
+                    entry.complete_entry(Err(Error::PredecessorFailed));
+                    return None;
+                }
+            }
             let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
             let result = client.sign_record(record, dependency).await;
             let entry = weak_entry.upgrade()?.lock().take()?;
@@ -284,9 +327,10 @@ impl Client {
         }
     }
 
-    /// Returns the certificate of the request with `key`, or that the ledger lacks it so far.
+    /// Returns the certificate of the request with `key`, or that the ledger lacks it so far. A
+    /// rejected request gives [`Error::StreamRejected`].
     pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
-        self.0.reader.get_outcome(key, None).await
+        self.0.reader.get_outcome(key, None).await?.check_rejection()
     }
 
     /// Returns the entry at `position` with its proof, or `None` if the ledger lacks it.
@@ -360,23 +404,34 @@ impl Client {
         dependency: Dependency,
     ) -> Result<Request, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
-        let Record { request_id, kind, trade_id, payload, after } = record;
+        record.check_after()?;
+        let streams = self.resolve_updates(&record).await?;
+        let Record { request_id, kind, trade_id, payload, after, .. } = record;
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let after = match after {
             None => dependency.after,
             Some(_) if config.is_ordered || dependency.after.is_some() => {
                 return Err(Error::After("ordered mode sets it to the previous record"));
             }
-            Some(id) if id == request_id => return Err(Error::After("it equals request_id")),
-            Some(id) if id.is_label() => return Err(Error::After("it has the form of a label")),
             after => after,
         };
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         consortium.check_author(signer.get_public_key(), kind)?;
         kind.check_trade_id(&content.trade_id)?;
-        let envelope = Envelope::new(ledger_id, signer.get_public_key(), &content)?;
+        let envelope =
+            Envelope { streams, ..Envelope::new(ledger_id, signer.get_public_key(), &content)? };
         Dependency { after, ..dependency }.sign_request(&**signer, envelope, &content.payload).await
+    }
+
+    async fn resolve_updates(&self, record: &Record) -> Result<Vec<EnvelopeUpdate>, Error> {
+        if record.streams.is_empty() {
+            return Ok(Vec::new());
+        }
+        let client = self.get_identity().signer.get_public_key();
+        let key = RequestKey { client, request_id: record.request_id };
+        let resolve = |committee: &_| StreamUpdate::resolve_all(&record.streams, committee, &key);
+        Box::pin(self.resolve_member_names(resolve)).await
     }
 
     fn queue_job(&self, request: Request, permit: OwnedSemaphorePermit) -> Submission {

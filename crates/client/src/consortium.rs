@@ -138,7 +138,7 @@ impl Consortium {
         let has_member = |member| self.find_member(&client) == Some(member);
         key.request_id == request_id
             && (key.client == client
-                || (!recorded.get_kind().is_system()
+                || (!recorded.get_envelope_kind().is_system()
                     && self.find_member(&key.client).is_some_and(has_member)))
     }
 

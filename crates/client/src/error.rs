@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use kiravale_types::receipt::ReadFault;
+use kiravale_types::stream::StreamError;
 use kiravale_types::{
     CommitCertificate, EntryKind, PublicKey, RequestError, Timestamp, ValidatorIndex,
 };
@@ -34,6 +35,13 @@ pub enum Error {
     /// The request never commits: this certificate holds its id with other content (R2).
     #[error("request id is already recorded with other content at position {}", .0.entry.position)]
     Conflict(Box<CommitCertificate>),
+    /// The request never commits: it failed a condition of a stream, and this is the certificate of its
+    /// rejection (R6). [`kiravale_types::Request::get_rejection`] names the stream's last record.
+    #[error("request is rejected at position {}: {}", .0.entry.position, describe_rejection(.0))]
+    StreamRejected(Box<CommitCertificate>),
+    /// The request never commits, or the read was not sent: a stream or its writers are misnamed.
+    #[error("invalid stream: {0}")]
+    Stream(#[from] StreamError),
     /// The request never commits: f + 1 validators report it absent after `expires_at` (R3).
     #[error("request expired without being recorded")]
     Expired,
@@ -45,10 +53,11 @@ pub enum Error {
         .0.as_secs()
     )]
     ClockBehind(Duration),
-    /// In ordered mode, an earlier record failed. This one can commit only if that record's id is
+    /// An earlier record of an ordered client, or of a stream's pipeline, failed.
+    /// This one can commit only if that record's id is
     /// recorded after all, so submit it again under the same id.
     #[error(
-        "an earlier record of the ordered sequence has failed; submit the records of \
+        "an earlier record of the ordered sequence or the stream has failed; in ordered mode, submit the records of \
          `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`"
     )]
     PredecessorFailed,
@@ -91,6 +100,10 @@ pub enum Error {
     EvidenceRejected { validator: ValidatorIndex, message: String },
     #[error("validator {validator} signed a false response: {fault}")]
     FalseResponse { validator: ValidatorIndex, fault: ReadFault },
+}
+
+fn describe_rejection(certificate: &CommitCertificate) -> String {
+    certificate.entry.request.get_rejection().map(|it| it.to_string()).unwrap_or_default()
 }
 
 impl Error {

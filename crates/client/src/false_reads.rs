@@ -232,6 +232,10 @@ impl AccusedRead {
         if let (SearchQuery::MemberRequest { .. }, Some(key)) = (&search.query, self.request_key) {
             return Ok(self.accused.query_outcome(key, None).await?.1);
         }
+        if let SearchQuery::Stream(id) = search.query {
+            let max_count = search.positions.len().max(1) as u32;
+            return Ok(self.accused.query_stream(id, search.end, max_count).await?.receipt);
+        }
         let mut known_positions = search.positions.clone();
         known_positions.retain(|&position| search.entries.iter().all(|it| it.position != position));
         known_positions.truncate(MAX_TIMELINE_ENTRY_COUNT);

@@ -97,9 +97,9 @@ impl Client {
             return Ok(Vec::from_iter(record));
         }
         match self.find_known_member(client).await? {
-            Some(name) => {
-                run_in_task(self.clone().search_member(name, request_id)).await.map(sort_records)
-            }
+            Some(name) => run_in_task(self.clone().search_member(name, request_id))
+                .await
+                .and_then(sort_records),
             None => self.search_request_id(request_id).await,
         }
     }
@@ -130,7 +130,7 @@ impl Client {
             run_in_task(self.clone().search_member(name, request_id))
         })
         .await?;
-        Ok(sort_records(records.concat()))
+        sort_records(records.concat())
     }
 
     /// The signer of a record has a member, so a validator that knows none is behind or faulty.
@@ -230,10 +230,16 @@ impl ValidatorClient {
     }
 }
 
-fn sort_records(mut records: Vec<CommitCertificate>) -> Vec<CommitCertificate> {
+/// It omits rejections, and fails with one if there is no record.
+fn sort_records(entries: Vec<CommitCertificate>) -> Result<Vec<CommitCertificate>, Error> {
+    let (mut records, mut rejections): (Vec<_>, Vec<_>) =
+        entries.into_iter().partition(|it| it.entry.request.get_rejection().is_none());
+    if let Some(rejection) = rejections.pop().filter(|_| records.is_empty()) {
+        return Err(Error::StreamRejected(Box::new(rejection)));
+    }
     records.sort_by_key(|record| record.entry.position);
     records.dedup_by_key(|record| record.entry.position);
-    records
+    Ok(records)
 }
 
 /// Returns the results of `read` for each of `inputs`, in any order.

@@ -4,10 +4,12 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
-use kiravale_types::CommitCertificate;
+use kiravale_types::stream::EnvelopeUpdate;
+use kiravale_types::{CommitCertificate, Digest};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::submission::Job;
+use crate::verifier::require_record;
 use crate::{Error, Record};
 
 /// The future outcome of a request. Dropping it does not withdraw the request. Once every clone of
@@ -15,8 +17,8 @@ use crate::{Error, Record};
 #[must_use = "only the outcome tells whether the request was recorded"]
 pub struct Submission {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
-    /// The record of a retry that shares the request of an earlier call, whose content may differ.
-    pub(crate) retried_record: Option<Record>,
+    /// The record and updates of a retry that shares the request of an earlier call, whose content may differ.
+    pub(crate) retried_record: Option<(Record, Vec<EnvelopeUpdate>)>,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
 }
@@ -50,13 +52,17 @@ impl Future for Submission {
 }
 
 fn compare_content(
-    record: &Record,
+    (record, updates): &(Record, Vec<EnvelopeUpdate>),
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
-    let content = (request.get_kind(), request.get_trade_id(), request.get_payload());
-    if content == (record.kind, &record.trade_id, &record.payload) {
-        Ok(certificate)
+    let content =
+        (request.get_envelope_kind(), request.get_trade_id(), request.get_payload_digest());
+    if content == (record.kind, &record.trade_id, Digest::hash_bytes(&record.payload))
+        && (request.iter_updates().map(EnvelopeUpdate::strip_proof))
+            .eq(updates.iter().map(|update| update.strip_proof()))
+    {
+        require_record(certificate)
     } else {
         Err(Error::Conflict(Box::new(certificate)))
     }

@@ -6,6 +6,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use kiravale_proto::v1::lookup_response::Result as LookupResult;
 use kiravale_proto::{
@@ -16,6 +17,7 @@ use kiravale_types::receipt::{
     FalseRead, ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch,
     SignedReceipt, hash_served_entries,
 };
+use kiravale_types::stream::StreamId;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Envelope, Header, Height,
     Position, PublicKey, RequestKey, Signature, Timestamp,
@@ -214,6 +216,29 @@ impl ReadVerifier {
         Ok(PageAnswer { timeline: Timeline { entries, end: page_end }, positions, receipt })
     }
 
+    /// Verifies that the page ends at `end`, and has at most `max_count` consecutive versions of `id`.
+    pub async fn verify_stream_page(
+        self,
+        message: v1::Timeline,
+        id: StreamId,
+        end: Position,
+        max_count: u32,
+    ) -> Result<PageAnswer, Error> {
+        let error = self.build_error("page is not a run of consecutive versions of the stream");
+        let start = Position(message.positions.first().map_or(0, |&first| first.min(end.0)));
+        let (query, known_positions) = (SearchQuery::Stream(id), Vec::new());
+        let query = PageQuery { query, start, end: Some(end), known_positions };
+        let answer = self.verify_timeline(message, query).await?;
+        let Timeline { entries, end: page_end } = &answer.timeline;
+        let is_consecutive = |pair: &[CommitCertificate]| {
+            pair[1].entry.find_previous_position(&id) == Some(pair[0].entry.position)
+        };
+        let is_valid = *page_end == end
+            && entries.len() <= max_count as usize
+            && entries.windows(2).all(is_consecutive);
+        if is_valid { Ok(answer) } else { Err(error) }
+    }
+
     /// Verifies that the server signed `content` under the last head, and that both are certified.
     async fn verify_receipt(
         &mut self,
@@ -298,8 +323,10 @@ fn decode_range(
         let v1::Entry { height, timestamp_ms, request, is_payload_omitted } = entry;
         let position = start.0.saturating_add(index);
         if is_payload_omitted {
-            let (envelope, _): (Envelope, Signature) = decode(&request)?;
-            if filter.needs_payload(envelope.kind, &envelope.client) {
+            let mut remainder = &request[..];
+            let (envelope, _) = <(Envelope, Signature)>::deserialize(&mut remainder)?;
+            let outcome = (!remainder.is_empty()).then(|| decode(remainder)).transpose()?;
+            if filter.needs_omitted_payload(&envelope, outcome.as_ref()) {
                 return Err(DecodeError(format!("position {position} matches and has no payload")));
             }
             leaves.push(Some(Entry::hash_envelope(

@@ -65,7 +65,7 @@ impl RejectionResolver {
     async fn confirm_rejection(&self, request: &Request, reason: RejectionReason) -> Option<Error> {
         let submit = |client: ValidatorClient| async move {
             match client.submit_signed(request).await {
-                Ok(_) | Err(Error::Conflict(_)) => Ok(None),
+                Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)) => Ok(None),
                 outcome if is_rejection(&outcome, reason) => Ok(outcome.err()),
                 Err(error) => Err(error),
             }

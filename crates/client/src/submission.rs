@@ -308,7 +308,7 @@ impl SubmissionTask {
             self.reader.pool.identity.last_failure.record_error(error);
         }
         let reply = match &outcome {
-            Ok(_) | Err(Error::Conflict(_)) => Reply::Recorded,
+            Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)) => Reply::Recorded,
             &Err(Error::Refused { reason, retry_after, ref alternatives, .. }) => {
                 let (cause, alternatives) = (decode_refusal(reason), alternatives.clone());
                 self.is_quorum_missing |= cause == RefusalCause::NoQuorum;
@@ -396,7 +396,7 @@ impl SubmissionTask {
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
         self.stalled_tick_count = 0;
         let may_fail_successors = matches!(job.recipient, Recipient::Chain(_))
-            && !matches!(outcome, Ok(_) | Err(Error::Conflict(_)));
+            && !matches!(outcome, Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)));
         job.send_outcome(outcome);
         if may_fail_successors {
             self.submitter.remove_requests(tag, Job::is_withdrawn);

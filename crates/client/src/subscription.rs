@@ -12,7 +12,10 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::{MAX_FILTER_CLIENT_COUNT, PayloadFilter};
 use kiravale_types::governance::Registry;
 use kiravale_types::receipt::SearchQuery;
-use kiravale_types::{Digest, Entry, EntryKind, Position, PublicKey, Role, Timestamp};
+use kiravale_types::stream::StreamError;
+use kiravale_types::{
+    Committee, Digest, Entry, EntryKind, MemberId, Position, PublicKey, Role, Timestamp,
+};
 use tokio::task::JoinSet;
 
 use crate::reads::Reader;
@@ -75,11 +78,51 @@ impl Client {
         filter: SubscriptionFilter,
         times: Range<Timestamp>,
     ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
+        self.open_subscription(start, filter, times, None)
+    }
+
+    /// Like [`Client::subscribe_between`], for the records of streams that the member `writer` may write
+    /// before or after that record. So it includes the record that takes a stream away from `writer`.
+    pub fn subscribe_to_streams(
+        &self,
+        start: Position,
+        filter: SubscriptionFilter,
+        times: Range<Timestamp>,
+        writer: &str,
+    ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
+        let (client, name) = (self.clone(), Box::<str>::from(writer));
+        let opening = async move {
+            let find_id = |committee: &Committee| {
+                committee
+                    .find_member_id(&name)
+                    .ok_or_else(|| StreamError::UnknownWriter(name.clone()))
+            };
+            let writer = client.resolve_member_names(find_id).await?;
+            Ok(client.open_subscription(start, filter, times, Some(writer)))
+        };
+        opening.try_flatten_stream().boxed()
+    }
+
+    fn open_subscription(
+        &self,
+        start: Position,
+        filter: SubscriptionFilter,
+        times: Range<Timestamp>,
+        stream_writer: Option<MemberId>,
+    ) -> BoxStream<'static, Result<SubscriptionUpdate, Error>> {
         let reader = self.get_reader().clone();
         let opening = async move {
             // An unknown member may be a new one.
-            let open =
-                || Subscription::open(reader.clone(), start, filter.clone(), times.clone()).map(Ok);
+            let open = || {
+                Subscription::open(
+                    reader.clone(),
+                    start,
+                    filter.clone(),
+                    times.clone(),
+                    stream_writer,
+                )
+                .map(Ok)
+            };
             reader.confirm_absence(open, |it| matches!(it, Err(Error::Filter(_)))).await?
         };
         let opening = opening.map_ok(|subscription| {
@@ -100,6 +143,7 @@ impl Subscription {
         mut start: Position,
         filter: SubscriptionFilter,
         times: Range<Timestamp>,
+        stream_writer: Option<MemberId>,
     ) -> Result<Self, Error> {
         if times.start > Timestamp(0) {
             // An old head only leaves more entries to skip.
@@ -113,7 +157,7 @@ impl Subscription {
             members: filter.members,
             ledger_id: *committee.get_ledger_id(),
             registry: Registry::clone(committee.get_genesis_registry()),
-            filter: PayloadFilter { kinds: filter.kinds, clients: None },
+            filter: PayloadFilter { kinds: filter.kinds, clients: None, stream_writer },
             start,
             times: times.clone(),
             end: None,
@@ -167,12 +211,12 @@ impl Subscription {
         self.next_position = end;
         let mut entries = Vec::new();
         for entry in range.entries.into_iter().take_while(|entry| entry.position < end) {
-            let (position, kind) = (entry.position, entry.request.get_kind());
+            let position = entry.position;
             let changes_registry =
                 !self.members.is_empty() && self.registry.replay_entry(&entry, self.ledger_id);
             if position >= self.start
                 && self.times.contains(&entry.timestamp)
-                && self.filter.matches(kind, &entry.request.get_client())
+                && self.filter.matches(&entry.request)
             {
                 entries.push(entry);
             }
@@ -205,7 +249,7 @@ impl Subscription {
 /// [`Subscription::receive_update`] omits.
 fn build_request_filter(filter: &PayloadFilter) -> PayloadFilter {
     let clients = filter.clients.clone().filter(|keys| keys.len() <= MAX_FILTER_CLIENT_COUNT);
-    PayloadFilter { kinds: filter.kinds.clone(), clients }
+    PayloadFilter { kinds: filter.kinds.clone(), clients, ..*filter }
 }
 
 #[cfg(test)]
@@ -220,7 +264,11 @@ mod tests {
             let build_key =
                 |index: usize| PublicKey(index.to_le_bytes().repeat(4).try_into().unwrap());
             let clients = Some((0..key_count).map(build_key).collect());
-            let filter = PayloadFilter { kinds: vec![EntryKind::PaymentRelease], clients };
+            let filter = PayloadFilter {
+                kinds: vec![EntryKind::PaymentRelease],
+                clients,
+                stream_writer: None,
+            };
             let message = v1::PayloadFilter::from(&build_request_filter(&filter));
             let clients = filter.clients.filter(|_| key_count == MAX_FILTER_CLIENT_COUNT);
             assert_eq!(

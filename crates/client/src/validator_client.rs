@@ -79,7 +79,7 @@ impl ValidatorClient {
 
     /// Looks up the request with `key`. Absence is only this validator's claim.
     pub async fn get_outcome(&self, key: RequestKey) -> Result<RequestOutcome, Error> {
-        Ok(self.fetch_outcome(key, None, self.allows_stale_reads()).await?.0)
+        self.fetch_outcome(key, None, self.allows_stale_reads()).await?.0.check_rejection()
     }
 
     /// Returns the entry at `position` with its proof, or `None` if this validator's head is lower.
@@ -300,7 +300,7 @@ impl ValidatorClient {
         Ok(FollowCall { verifier, responses, started_at: Instant::now() })
     }
 
-    fn build_read_verifier(&self) -> ReadVerifier {
+    pub(crate) fn build_read_verifier(&self) -> ReadVerifier {
         ReadVerifier::new(self.0.clone())
     }
 

@@ -60,6 +60,14 @@ pub(crate) struct SubmitReply {
 }
 
 impl RequestOutcome {
+    /// Turns the certificate of a rejection into its error, so that no caller takes it for a record.
+    pub(crate) fn check_rejection(self) -> Result<Self, Error> {
+        match self {
+            Self::Committed(certificate) => require_record(certificate).map(Self::Committed),
+            absent => Ok(absent),
+        }
+    }
+
     /// Returns the certificate, if the request is recorded.
     pub fn into_certificate(self) -> Option<CommitCertificate> {
         match self {
@@ -80,8 +88,11 @@ impl ResponseVerifier {
     ) -> Result<SubmitReply, Error> {
         let consortium = &self.client.0.identity.consortium;
         consortium.apply_changes(&response.set_changes).map_err(|cause| self.build_error(cause))?;
-        if let Some(Outcome::Committed(message) | Outcome::Conflict(message)) =
-            &mut response.outcome
+        if let Some(
+            Outcome::Committed(message)
+            | Outcome::Conflict(message)
+            | Outcome::StreamRejected(message),
+        ) = &mut response.outcome
         {
             self.complete_path(message)?;
             self.update_head(&message.head).await?;
@@ -141,7 +152,9 @@ impl SubmitReply {
         let validator = self.client.get_validator();
         let build_error = |cause: &dyn Display| Error::new_invalid_response(validator, cause);
         match self.outcome.ok_or_else(|| build_error(&"response has no outcome"))? {
-            Outcome::Committed(message) | Outcome::Conflict(message) => {
+            Outcome::Committed(message)
+            | Outcome::Conflict(message)
+            | Outcome::StreamRejected(message) => {
                 let certificate = verify_certificate(message, submitted, self.head)
                     .map_err(|cause| build_error(&cause))?;
                 let (consortium, recorded) =
@@ -172,9 +185,17 @@ pub(crate) fn check_content(
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     if submitted.has_same_content(&certificate.entry.request) {
-        Ok(certificate)
+        require_record(certificate)
     } else {
         Err(Error::Conflict(Box::new(certificate)))
+    }
+}
+
+/// Fails if `certificate` is that of a rejection.
+pub(crate) fn require_record(certificate: CommitCertificate) -> Result<CommitCertificate, Error> {
+    match certificate.entry.request.get_rejection() {
+        Some(_) => Err(Error::StreamRejected(Box::new(certificate))),
+        None => Ok(certificate),
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use kiravale_types::encoding::decode;
-use kiravale_types::{DecodeError, EntryKind, PublicKey};
+use kiravale_types::stream::StreamOutcome;
+use kiravale_types::{DecodeError, EntryKind, Envelope, MemberId, PublicKey, Request};
 
 use crate::v1;
 
@@ -19,18 +20,39 @@ pub struct PayloadFilter {
     pub kinds: Vec<EntryKind>,
     /// The signers that match, or `None` for all.
     pub clients: Option<BTreeSet<PublicKey>>,
+    /// Only records of a stream that this member may write before or after them.
+    pub stream_writer: Option<MemberId>,
 }
 
 impl PayloadFilter {
-    /// Returns whether an entry of `kind` that `client` signed matches.
-    pub fn matches(&self, kind: EntryKind, client: &PublicKey) -> bool {
-        (self.kinds.is_empty() || self.kinds.contains(&kind))
-            && self.clients.as_ref().is_none_or(|clients| clients.contains(client))
+    /// Returns whether `entry` matches.
+    pub fn matches(&self, entry: &Request) -> bool {
+        self.matches_author(entry.get_kind(), &entry.get_client())
+            && self.stream_writer.is_none_or(|member| entry.has_stream_writer(member))
     }
 
-    /// Returns whether the entry is sent whole. System entries always are, because they register keys.
-    pub fn needs_payload(&self, kind: EntryKind, client: &PublicKey) -> bool {
-        kind.is_system() || self.matches(kind, client)
+    /// Returns whether `entry` is sent whole. System entries always are, because they register keys.
+    pub fn needs_payload(&self, entry: &Request) -> bool {
+        entry.get_kind().is_system() || self.matches(entry)
+    }
+
+    /// Like [`PayloadFilter::needs_payload`], for an entry that arrived without its payload.
+    pub fn needs_omitted_payload(
+        &self,
+        envelope: &Envelope,
+        outcome: Option<&StreamOutcome>,
+    ) -> bool {
+        let has_writer =
+            |member| outcome.is_some_and(|it| it.has_writer(&envelope.streams, member));
+        envelope.kind.is_system()
+            || matches!(outcome, Some(StreamOutcome::Rejected(_)))
+            || (self.matches_author(envelope.kind, &envelope.client)
+                && self.stream_writer.is_none_or(has_writer))
+    }
+
+    fn matches_author(&self, kind: EntryKind, client: &PublicKey) -> bool {
+        (self.kinds.is_empty() || self.kinds.contains(&kind))
+            && self.clients.as_ref().is_none_or(|clients| clients.contains(client))
     }
 }
 
@@ -41,6 +63,7 @@ impl From<&PayloadFilter> for v1::PayloadFilter {
         Self {
             kinds: filter.kinds.iter().map(|&kind| kind as u8).collect(),
             clients: filter.clients.as_ref().map(encode_keys),
+            stream_writer: filter.stream_writer.map(|member| member.0.into()),
         }
     }
 }
@@ -62,6 +85,11 @@ impl TryFrom<&v1::PayloadFilter> for PayloadFilter {
         Ok(Self {
             kinds: kinds.collect::<Result<_, _>>()?,
             clients: message.clients.as_ref().map(decode_keys).transpose()?,
+            stream_writer: (message
+                .stream_writer
+                .map(|id| id.try_into().map(MemberId))
+                .transpose())
+            .map_err(|_| DecodeError("`stream_writer` is no member id".into()))?,
         })
     }
 }

@@ -256,6 +256,20 @@ impl Client {
         })
     }
 
+    fn get_stream(&self, name: String, responder: Responder) -> PyResult<Call> {
+        self.spawn_read(responder, async move |client| {
+            let status = client.get_stream(&name).await?;
+            let head = status.head.as_ref().map(encode);
+            Ok((status.id.0.to_vec(), status.last_record.map(encode_certificate), head))
+        })
+    }
+
+    fn prove_stream(&self, name: String, responder: Responder) -> PyResult<Call> {
+        self.spawn_read(responder, async move |client| {
+            Ok(format_json(&client.prove_stream(&name).await?.1))
+        })
+    }
+
     fn get_status(&self, responder: Responder) -> PyResult<Call> {
         self.spawn_read(responder, async |client| Ok(format_json(&client.get_status().await?)))
     }
@@ -267,10 +281,22 @@ impl Client {
         })
     }
 
-    fn subscribe(&self, start: u64, kinds: &[u8], members: Vec<String>) -> PyResult<Subscription> {
+    fn subscribe(
+        &self,
+        start: u64,
+        kinds: &[u8],
+        members: Vec<String>,
+        stream_writer: Option<String>,
+    ) -> PyResult<Subscription> {
         let kinds = kinds.iter().copied().map(decode_kind).collect::<PyResult<_>>()?;
         let (state, filter) = (self.get_state()?, SubscriptionFilter { kinds, members });
-        Ok(Subscription::new(&state.runtime, state.client.clone(), Position(start), filter))
+        Ok(Subscription::new(
+            &state.runtime,
+            state.client.clone(),
+            Position(start),
+            filter,
+            stream_writer,
+        ))
     }
 
     fn receive_update(

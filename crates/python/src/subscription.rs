@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::{Client, Error, OutageEvent, SubscriptionFilter, SubscriptionUpdate};
-use kiravale_types::Position;
+use kiravale_types::{Position, Timestamp};
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, watch};
 
@@ -25,6 +25,7 @@ pub struct Subscription {
 struct State {
     client: Client,
     filter: SubscriptionFilter,
+    stream_writer: Option<String>,
     /// `None` before the first read and after an error.
     updates: Option<BoxStream<'static, Result<SubscriptionUpdate, Error>>>,
     outages: BoxStream<'static, OutageEvent>,
@@ -47,6 +48,7 @@ impl Subscription {
         client: Client,
         start: Position,
         filter: SubscriptionFilter,
+        stream_writer: Option<String>,
     ) -> Self {
         let last_update = SubscriptionUpdate { entries: Vec::new(), next_position: start };
         let outages = client.watch_outages().fuse().boxed();
@@ -54,6 +56,7 @@ impl Subscription {
         let state = State {
             client,
             filter,
+            stream_writer,
             outages,
             close_receiver,
             updates: None,
@@ -88,8 +91,13 @@ impl Subscription {
 impl State {
     async fn fetch_update(&mut self, responder: &Responder) -> Result<(), Error> {
         let start = self.last_update.next_position;
-        let updates =
-            self.updates.get_or_insert_with(|| self.client.subscribe(start, self.filter.clone()));
+        let updates = self.updates.get_or_insert_with(|| {
+            let (filter, times) = (self.filter.clone(), Timestamp(0)..Timestamp(u64::MAX));
+            match &self.stream_writer {
+                Some(writer) => self.client.subscribe_to_streams(start, filter, times, writer),
+                None => self.client.subscribe(start, filter),
+            }
+        });
         let result = loop {
             tokio::select! {
                 result = updates.next() => match result {

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kiravale_client::{Error, Record, RejectionReason};
-use kiravale_types::encoding::{decode, encode};
+use kiravale_types::encoding::{decode, encode, parse_json};
 use kiravale_types::{CommitCertificate, Entry, EntryKind, RequestError, RequestId};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -13,27 +13,31 @@ use pyo3::types::PyBytes;
 pub type EncodedEntry = (u64, u64, u64, Bytes);
 /// The entry, the concatenated Merkle path, and the head.
 pub type EncodedCertificate = (EncodedEntry, Vec<u8>, Vec<u8>);
-/// The name of a class in `kiravale.errors`, the message, and the certificate of a conflict.
+/// The name of a class in `kiravale.errors`, the message, and any certificate.
 type EncodedError = (&'static str, String, Option<EncodedCertificate>);
 
-/// A record that is extracted from a tuple of its request id, kind, trade id, payload and `after`.
+/// A record that is extracted from a tuple of its request id, kind, trade id, payload, `after`,
+/// and stream updates as JSON.
 pub struct RecordArgument(pub Record);
 
 impl<'py> FromPyObject<'_, 'py> for RecordArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (request_id, kind, trade_id, payload, after): (
+        let (request_id, kind, trade_id, payload, after, streams): (
             _,
             _,
             _,
             Bound<'py, PyBytes>,
             Option<_>,
+            Option<String>,
         ) = object.extract()?;
         // Without the copy, the client's thread would hold a Python object.
         let payload = Bytes::copy_from_slice(payload.as_bytes());
         let (request_id, kind) = (RequestId(request_id), decode_kind(kind)?);
-        Ok(Self(Record { request_id, kind, trade_id, payload, after: after.map(RequestId) }))
+        let streams = streams.as_deref().map(parse_json).transpose().map_err(build_value_error)?;
+        let (after, streams) = (after.map(RequestId), streams.unwrap_or_default());
+        Ok(Self(Record { request_id, kind, trade_id, payload, after, streams }))
     }
 }
 
@@ -60,6 +64,9 @@ pub fn encode_error(error: Error) -> EncodedError {
         Error::Conflict(certificate) => {
             return ("ConflictError", message, Some(encode_certificate(*certificate)));
         }
+        Error::StreamRejected(certificate) => {
+            return ("StreamRejectedError", message, Some(encode_certificate(*certificate)));
+        }
         Error::Closed => {
             message = "the client was closed".to_owned();
             "ClosedError"
@@ -74,6 +81,7 @@ pub fn encode_error(error: Error) -> EncodedError {
         | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => "UnauthorizedError",
         Error::Invalid(_)
         | Error::After(_)
+        | Error::Stream(_)
         | Error::SystemKind(_)
         | Error::Filter(_)
         | Error::Rejected { .. } => "FormatError",

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kiravale_consensus::Event;
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::stream::{StreamUpdate, Writers};
 use kiravale_types::{Request, RequestContent, RequestId};
 use rand::RngExt;
 
@@ -63,8 +64,15 @@ impl Clients {
     ) -> Request {
         let payload = vec![0; world.settings.payload_bytes];
         let content = TestConsortium::build_content(self.issued.len() as u128, &payload);
-        let request =
-            world.consortium.sign_request(client_index, &RequestContent { after, ..content });
+        let is_conditional = world.settings.has_streams
+            && self.clients.get(client_index).is_some_and(|it| !it.is_ordered);
+        let updates =
+            if is_conditional { draw_updates(self.issued.len(), world) } else { Vec::new() };
+        let request = world.consortium.sign_updates(
+            client_index,
+            &RequestContent { after, ..content },
+            &updates,
+        );
         world.invariants.entries.record_submission(request.get_key());
         self.issued.push(request.clone());
         request
@@ -105,6 +113,20 @@ impl Clients {
             nodes[node].push_event(Event::Requests(vec![duplicate]), world);
         }
     }
+}
+
+/// Draws updates of the few streams that the requests around number `request_number` share.
+fn draw_updates(request_number: usize, world: &mut World) -> Vec<StreamUpdate> {
+    let rng = &mut world.scheduler.rng;
+    let owners = [&[""][..], &["@member-1/"], &["", "@member-1/"]][rng.random_range(0..3)];
+    let members = Writers::from_names(["member-3", "member-1"]);
+    let writers = [None, Some(Writers::Anyone), Some(Writers::Nobody), Some(members)];
+    let draw_update = |owner| StreamUpdate {
+        name: format!("{owner}{}", request_number / 8),
+        expected_version: [None, None, Some(0), Some(1)][rng.random_range(0..4)],
+        writers: writers[rng.random_range(0..writers.len())].clone(),
+    };
+    owners.iter().map(draw_update).collect()
 }
 
 impl Client {

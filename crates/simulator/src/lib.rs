@@ -26,7 +26,7 @@ pub use node::Disk;
 pub use scenario::{
     COMMIT_RESUME_TIMEOUT, FIRST_MAINTENANCE_SEED, FIRST_SET_CHANGE_SEED, is_seed_overloaded,
 };
-pub use settings::Settings;
+pub use settings::{STREAM_SEED_BIT, Settings};
 pub use world::BranchCounts;
 
 /// The index of a simulated machine. Node `i` below n has the key of validator `i`; higher nodes

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use kiravale_consensus::Parameters;
 
+/// A seed with this bit has [`Settings::has_streams`].
+pub const STREAM_SEED_BIT: u64 = 1 << 31;
+
 /// The arguments of [`crate::Cluster::new`]. Each latency is drawn from zero to its maximum.
 #[derive(Debug, Clone)]
 pub struct Settings {
@@ -17,6 +20,8 @@ pub struct Settings {
     pub lane_quota_bytes: usize,
     /// The payload length of every request.
     pub payload_bytes: usize,
+    /// Whether the requests of the unordered clients compete for streams.
+    pub has_streams: bool,
     /// The one-way delay of a link, drawn once per pair of nodes.
     pub max_link_delay: Duration,
     /// From an event to the poll that handles it. Events in between share the poll.
@@ -51,6 +56,7 @@ impl Settings {
             },
             lane_quota_bytes: kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES as usize,
             payload_bytes: 8,
+            has_streams: seed & STREAM_SEED_BIT != 0,
             max_link_delay: Duration::from_millis(10),
             max_poll_latency: Duration::from_millis(1),
             max_sync_latency: Duration::from_millis(3),

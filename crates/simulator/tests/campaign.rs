@@ -2,7 +2,7 @@
 
 use kiravale_simulator::{
     COMMIT_RESUME_TIMEOUT, CampaignReport, FIRST_MAINTENANCE_SEED, FIRST_SET_CHANGE_SEED,
-    is_seed_overloaded, run_campaign, run_seed,
+    STREAM_SEED_BIT, is_seed_overloaded, run_campaign, run_seed,
 };
 
 const TRACE_LINE_COUNT: usize = 300;
@@ -63,6 +63,15 @@ fn fixed_seeds_pass_with_live_set_changes_and_planned_stops() {
         ["set_entered", "retired_key_ignored", "next_set_input_deferred", "leader_succeeded"]
     {
         assert!(report.branch_run_counts[branch] >= seed_count / 10, "{branch}: {report}");
+    }
+}
+
+#[test]
+fn stream_outcomes_follow_the_model_under_byzantine_leaders_and_set_changes() {
+    for first_seed in [STREAM_SEED_BIT, FIRST_MAINTENANCE_SEED | STREAM_SEED_BIT] {
+        let report = run_campaign(first_seed..first_seed + 40, None, 2);
+        assert_no_failure(&report);
+        assert!(report.branch_run_counts["stream_race_lost"] >= 20, "{report}");
     }
 }
 

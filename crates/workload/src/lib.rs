@@ -6,6 +6,8 @@ mod random_faults;
 mod schedule;
 mod selector;
 mod set_changes;
+mod stream_model;
+mod streams;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -30,6 +32,8 @@ pub use fault::{
 use random_faults::RandomFaults;
 pub use schedule::{Arrival, Schedule, rank_members, sample_interarrival_s};
 pub use selector::Selector;
+pub use stream_model::{StreamCounts, StreamModel};
+pub use streams::Streams;
 pub use targets::{Leadership, TargetContext};
 pub use topology::Topology;
 pub use values::{NonNegative, Percent, Seconds, SecondsRange};
@@ -66,6 +70,9 @@ pub struct Workload {
     pub link_capacity_percent: Option<Percent>,
     /// The member systems.
     pub clients: Clients,
+    /// The requests with conditions.
+    #[serde(default)]
+    pub streams: Streams,
     /// The readers.
     #[serde(default)]
     pub auditors: Auditors,
@@ -185,6 +192,8 @@ impl Workload {
         }
         workload.listed_fault_count = workload.faults.len();
         workload.apply_seed(workload.seed)?;
+        workload.streams.member_count =
+            workload.count_permanent_validators().min(workload.clients.count) as u32;
         Ok(workload)
     }
 
@@ -252,6 +261,7 @@ impl Workload {
             "`payload` needs a size with a weight above 0"
         );
         self.clients.validate()?;
+        self.streams.validate()?;
         self.auditors.validate()?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(self).with_context(|| format!("fault[{index}]"))?;

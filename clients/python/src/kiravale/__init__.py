@@ -14,6 +14,7 @@ from kiravale.errors import (
     KiravaleError,
     PredecessorFailedError,
     SignerError,
+    StreamRejectedError,
     UnauthorizedError,
     UnavailableError,
     UnknownValidatorSetError,
@@ -23,6 +24,8 @@ from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.stream import StreamUpdate
+from kiravale.stream_proof import StreamProof, StreamStatus
 from kiravale.subscription import AsyncSubscription, Subscription
 from kiravale.sync_client import Client
 
@@ -48,6 +51,10 @@ __all__ = [
     "Replica",
     "Signer",
     "SignerError",
+    "StreamProof",
+    "StreamRejectedError",
+    "StreamStatus",
+    "StreamUpdate",
     "Subscription",
     "SubscriptionUpdate",
     "Timeline",

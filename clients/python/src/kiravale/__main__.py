@@ -7,15 +7,36 @@ import json
 import os
 import sys
 
-from kiravale._record_text import describe_evidence, escape_text, format_record
+from kiravale._record_text import (
+    describe_evidence,
+    escape_text,
+    format_record,
+    format_stream,
+    summarize_stream,
+)
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
-from kiravale.encoding import format_json, load_json, parse_json, parse_text_file, read_json_file
-from kiravale.errors import FormatError, KiravaleError, UnknownValidatorSetError, VerificationError
+from kiravale.encoding import (
+    format_json,
+    get_codec,
+    load_json,
+    parse_json,
+    parse_text_file,
+    read_json_file,
+)
+from kiravale.errors import (
+    FormatError,
+    KiravaleError,
+    StreamRejectedError,
+    UnknownValidatorSetError,
+    VerificationError,
+)
 from kiravale.evidence import Evidence
 from kiravale.genesis import Genesis
+from kiravale.stream_proof import StreamProof
 
 _UNDECIDED_STATUS = 3
+_REJECTED_STATUS = 5
 
 
 def main(command_line: list[str] | None = None) -> int:
@@ -24,6 +45,8 @@ def main(command_line: list[str] | None = None) -> int:
         output = _verify_file(arguments)
     except (KiravaleError, OSError) as error:
         print(f"error: {escape_text(str(error)):.1000}".replace("\\\\", "\\"), file=sys.stderr)
+        if isinstance(error, StreamRejectedError):
+            return _REJECTED_STATUS
         return _UNDECIDED_STATUS if isinstance(error, UnknownValidatorSetError) else 1
     with (
         contextlib.suppress(BrokenPipeError),
@@ -82,14 +105,33 @@ def _verify_file(arguments: argparse.Namespace) -> str:
     document = parse_text_file(arguments.file, _parse_document)
     if isinstance(document, Evidence):
         return _verify_evidence(arguments, document, consortium)
+    if isinstance(document, StreamProof):
+        return _verify_stream(arguments, document, consortium)
     return _verify_certificate(arguments, document, consortium)
 
 
-def _parse_document(text: str) -> CommitCertificate | Evidence:
+def _parse_document(text: str) -> CommitCertificate | Evidence | StreamProof:
     keys = load_json(text)
     if isinstance(keys, dict) and "offense" in keys:
         return parse_json(Evidence, text)
+    if isinstance(keys, dict) and "receipts" in keys:
+        return parse_json(StreamProof, text)
     return parse_json(CommitCertificate, text)
+
+
+def _verify_stream(
+    arguments: argparse.Namespace, proof: StreamProof, consortium: Consortium
+) -> str:
+    if arguments.certificate_output or arguments.payload_output:
+        raise FormatError(f'"{arguments.file}" is a stream proof, which has no single record')
+    try:
+        status = proof.verify(consortium)
+    except VerificationError as error:
+        raise type(error)(f'stream proof "{arguments.file}" is not valid: {error}') from None
+    if not arguments.json:
+        return format_stream(proof, status, consortium)
+    entries = get_codec(tuple[CommitCertificate, ...]).export_json(proof.entries)
+    return json.dumps({**summarize_stream(proof, status), "entries": entries}, indent=2)
 
 
 def _verify_evidence(
@@ -119,6 +161,8 @@ def _verify_certificate(
             f'certificate "{arguments.file}" is not valid for ledger '
             f"{consortium.ledger_id.hex()}: {error}"
         ) from None
+    if arguments.payload_output and certificate.entry.request.rejected_kind:
+        raise StreamRejectedError(certificate)
     certificate = consortium.attribute_certificate(certificate)
     has_proofs = certificate.member_proof or certificate.set_changes
     lowest_version = certificate if has_proofs else certificate.remove_attribution()

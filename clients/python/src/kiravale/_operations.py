@@ -24,6 +24,7 @@ from kiravale.evidence import Evidence
 from kiravale.request import EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.stream_proof import StreamProof, StreamStatus, build_status
 
 T = TypeVar("T")
 
@@ -182,6 +183,21 @@ class Session:
             lambda it: Timeline(tuple(map(_values.decode_certificate, it[0])), it[1]),
         )
 
+    def get_stream(self, name: str) -> Operation[StreamStatus]:
+        return Operation(
+            partial(self.native.get_stream, check_text("name", name)),
+            lambda it: build_status(
+                self.consortium,
+                it[0],
+                _values.decode_optional_certificate(it[1]),
+                _values.decode_optional_head(it[2]),
+            ),
+        )
+
+    def prove_stream(self, name: str) -> Operation[StreamProof]:
+        start_call = partial(self.native.prove_stream, check_text("name", name))
+        return Operation(start_call, partial(parse_json, StreamProof))
+
     def get_status(self) -> Operation[ValidatorStatus]:
         return Operation(self.native.get_status, _values.decode_status)
 
@@ -190,12 +206,17 @@ class Session:
         return Operation(partial(self.native.submit_evidence, data), bool)
 
     def open_subscription(
-        self, start: int, kinds: Collection[EntryKind], members: Collection[str]
+        self,
+        start: int,
+        kinds: Collection[EntryKind],
+        members: Collection[str],
+        stream_writer: str | None = None,
     ) -> _native.Subscription:
         return self.native.subscribe(
             check_integer("start", start),
             bytes(map(_values.encode_kind, check_iterable("kinds", kinds))),
             [check_text("member", it) for it in check_iterable("members", members)],
+            None if stream_writer is None else check_text("stream_writer", stream_writer),
         )
 
     def receive_update(

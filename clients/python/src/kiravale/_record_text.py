@@ -1,6 +1,7 @@
 """Verified certificates and evidence as text, exactly as `kiravale verify` prints them."""
 
 from datetime import UTC, datetime, timedelta
+from typing import Any
 
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
@@ -11,6 +12,9 @@ from kiravale.evidence import (
     FalseResponse,
     InvalidBatch,
 )
+from kiravale.request import Request
+from kiravale.stream import StreamRejection, WriterNames
+from kiravale.stream_proof import StreamProof, StreamStatus
 
 _MAX_PAYLOAD_PREVIEW_BYTES = 2048
 _LAST_FORMATTED_TIMESTAMP = 253_402_207_200_000
@@ -49,6 +53,7 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
         "height": entry.height,
         "timestamp": format_timestamp(entry.timestamp),
         "kind": envelope.kind.name.lower(),
+        "rejected_kind": entry.request.rejected_kind and entry.request.rejected_kind.name.lower(),
         "trade_id": envelope.trade_id,
         "request_id": envelope.request_id,
         "after": envelope.after,
@@ -57,9 +62,68 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
         "ledger_id": envelope.ledger_id.hex(),
         "certified_by": f"{len(votes.signatures)} {votes.body.kind.name.title()} votes of "
         f"{validator_count} validators, at height {head.header.height} in epoch {votes.body.epoch}",
-        "payload": f"{envelope.payload_length} bytes, SHA-256 {envelope.payload_digest.hex()}",
     }
-    return "\n".join([format_fields(fields), *_format_payload_preview(entry.request.payload)])
+    streams = (format_fields({"stream": it}) for it in _describe_streams(entry.request, consortium))
+    payload = f"{envelope.payload_length} bytes, SHA-256 {envelope.payload_digest.hex()}"
+    lines = [format_fields(fields), *streams, format_fields({"payload": payload})]
+    if entry.request.rejected_kind:
+        return "\n".join([*lines, "  (not recorded)"])
+    return "\n".join([*lines, *_format_payload_preview(entry.request.payload)])
+
+
+def format_stream(proof: StreamProof, status: StreamStatus, consortium: Consortium) -> str:
+    report = summarize_stream(proof, status)
+    fields = {
+        "stream": proof.name,
+        "stream_id": report["stream_id"],
+        "version": status.version or "0 (the stream does not exist)",
+        "writers": status.writers and _format_writers(status.writers),
+        "as_of": f"height {report['head_height']}, {format_timestamp(report['head_timestamp'])}, "
+        f"with {report['end_position']} entries",
+    }
+    lines, consortium = [format_fields(fields)], consortium.copy_with_changes(proof.set_changes)
+    for entry in (certificate.entry for certificate in proof.entries):
+        state, envelope = (
+            entry.request.get_stream_states()[status.stream_id],
+            entry.request.envelope,
+        )
+        lines.append(
+            f"{state.version:>6}  position {entry.position}  {format_timestamp(entry.timestamp)}  "
+            f"{envelope.kind.name.lower()}  "
+            f"{escape_text(consortium.format_member(state.last_writer))}  "
+            f"{escape_text(envelope.trade_id)}"
+        )
+    return "\n".join(lines)
+
+
+def summarize_stream(proof: StreamProof, status: StreamStatus) -> dict[str, Any]:
+    header = proof.head.header if proof.head else None
+    return {
+        "name": proof.name,
+        "stream_id": status.stream_id.hex(),
+        "version": status.version,
+        "writers": status.writers,
+        "head_height": header.height if header else 0,
+        "head_timestamp": header.timestamp if header else 0,
+        "end_position": header.entry_count if header else 0,
+    }
+
+
+def _describe_streams(request: Request, consortium: Consortium) -> list[str]:
+    if isinstance(rejection := request.outcome, StreamRejection):
+        stream_id = request.envelope.list_stream_ids()[rejection.update_index]
+        writer = rejection.last_writer
+        winner = "" if writer is None else f" by {consortium.format_member(writer)}"
+        return [f"{stream_id.hex()}: rejected: {rejection}{winner}"]
+    return [
+        f"{stream_id.hex()}: version {state.version}, "
+        f"writers {_format_writers(consortium.describe_writers(state.writers))}"
+        for stream_id, state in request.get_stream_states().items()
+    ]
+
+
+def _format_writers(writers: WriterNames) -> str:
+    return writers if isinstance(writers, str) else ", ".join(writers)
 
 
 def describe_evidence(evidence: Evidence, server: str, name: str) -> str:

@@ -9,14 +9,22 @@ from types import SimpleNamespace
 from uuid import UUID
 
 from kiravale import errors
-from kiravale._arguments import build_type_error, check_bytes, check_text, check_type
+from kiravale._arguments import (
+    build_type_error,
+    check_bytes,
+    check_integer,
+    check_iterable,
+    check_text,
+    check_type,
+)
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.encoding import decode_binary, decode_enum
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
+from kiravale.stream import StreamUpdate
 
-EncodedRecord = tuple[bytes, int, str, bytes, bytes | None]
+EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None]
 EncodedEntry = tuple[int, int, int, bytes]
 EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
 
@@ -36,7 +44,22 @@ def encode_record(record: Record) -> EncodedRecord:
         check_text("trade_id", record.trade_id),
         check_bytes("payload", record.payload),
         None if record.after is None else check_type("after", record.after, UUID).bytes,
+        None
+        if record.streams == ()
+        else json.dumps(list(map(_encode_update, check_iterable("streams", record.streams)))),
     )
+
+
+def _encode_update(update: StreamUpdate) -> dict[str, object]:
+    version, writers = check_type("stream", update, StreamUpdate).expected_version, update.writers
+    if writers is not None and writers not in ("nobody", "anyone"):
+        writers = [check_text("writer", it) for it in check_iterable("writers", writers)]
+    try:
+        version = None if version is None else check_integer("expected_version", version)
+    except ValueError as error:
+        raise errors.FormatError(str(error)) from None
+    name = check_text("name", update.name)
+    return {"name": name, "expected_version": version, "writers": writers}
 
 
 def decode_entries(encoded: Iterable[EncodedEntry]) -> tuple[Entry, ...]:

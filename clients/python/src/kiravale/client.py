@@ -19,6 +19,7 @@ from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.stream_proof import StreamProof, StreamStatus
 from kiravale.subscription import AsyncSubscription, Cursor
 
 T = TypeVar("T")
@@ -130,15 +131,29 @@ class AsyncClient:
         """Returns every entry of a trade from position `start`. No f validators can omit one."""
         return await self._run_operation(self._session.get_timeline(trade_id, start))
 
+    async def get_stream(self, name: str) -> StreamStatus:
+        """Returns a stream's version, writers and last record. No f validators can omit one."""
+        return await self._run_operation(self._session.get_stream(name))
+
+    async def prove_stream(self, name: str) -> StreamProof:
+        """Returns all records of a stream, with the offline proof that none is missing."""
+        return await self._run_operation(self._session.prove_stream(name))
+
     def subscribe(
-        self, start: int, kinds: Collection[EntryKind] = (), members: Collection[str] = ()
+        self,
+        start: int,
+        kinds: Collection[EntryKind] = (),
+        members: Collection[str] = (),
+        *,
+        stream_writer: str | None = None,
     ) -> AsyncSubscription[SubscriptionUpdate]:
         """Yields the entries from position `start`, once and in order, without end.
 
         With `kinds`, an entry must have one of them. With `members`, a client key of one of those
-        members must have signed it.
+        members must have signed it. With `stream_writer`, it must update a stream that this member
+        may write before or after it.
         """
-        subscription = self._session.open_subscription(start, kinds, members)
+        subscription = self._session.open_subscription(start, kinds, members, stream_writer)
         cursor = Cursor(self._session, subscription, lambda update: [update])
         return AsyncSubscription(cursor, self._run_operation)
 

@@ -13,6 +13,7 @@ from kiravale.encoding import U8, U64, FilePath, FixedBytesCodec, decode_binary,
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.genesis import MEMBER_COUNT_RANGE, Genesis
 from kiravale.request import EntryKind
+from kiravale.stream import WriterIds, WriterNames
 
 #: The history file grows with every change of the validator set.
 _MAX_HISTORY_BYTES = 2 << 30
@@ -95,6 +96,18 @@ class Consortium:
 
     def get_committee_at(self, height: int) -> Committee:
         return next(it for it in reversed(self.committees) if it.first_height <= height)
+
+    def list_members(self) -> list[str]:
+        """Returns the members of all known sets. The index of each is its permanent id."""
+        names = (it.member for committee in self.committees for it in committee.validators)
+        return list(dict.fromkeys(names))
+
+    def format_member(self, member_id: int) -> str:
+        members = self.list_members()
+        return members[member_id] if member_id < len(members) else f"#{member_id}"
+
+    def describe_writers(self, writers: WriterIds) -> WriterNames:
+        return writers if isinstance(writers, str) else tuple(map(self.format_member, writers))
 
     def find_member(self, key: bytes) -> str | None:
         """Returns the member of `key`, if the genesis file, a set or an added proof shows it."""

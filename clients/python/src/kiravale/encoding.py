@@ -343,9 +343,11 @@ class _StructureCodec(Codec):
 class VariantCodec(Codec):
     """An enumeration with fields. Each variant has its own Python type, or `None` for no field."""
 
-    def __init__(self, **variant_types: type | None) -> None:
+    def __init__(self, **variant_types: Any) -> None:
         self.names = list(variant_types)
-        self.types = [it or types.NoneType for it in variant_types.values()]
+        self.types = [
+            getattr(it, "__origin__", it) or types.NoneType for it in variant_types.values()
+        ]
         self.codecs = [get_codec(it) if it else None for it in variant_types.values()]
 
     def read_value(self, reader: ByteReader) -> Any:

@@ -1,9 +1,10 @@
 """The exceptions of the SDK."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 if TYPE_CHECKING:
     from kiravale.certificate import CommitCertificate
+    from kiravale.stream import StreamRejection
 
 
 class KiravaleError(Exception):
@@ -41,12 +42,28 @@ class ConflictError(KiravaleError):
         return type(self), (self.certificate,), self.__dict__
 
 
+class StreamRejectedError(KiravaleError):
+    """The request failed a condition of a stream. `certificate` proves that final outcome."""
+
+    def __init__(self, certificate: "CommitCertificate") -> None:
+        entry = certificate.entry
+        super().__init__(
+            f"request is rejected at position {entry.position}: {entry.request.outcome}"
+        )
+        self.certificate = certificate
+        #: The reason, and the stream's last record.
+        self.rejection = cast("StreamRejection", entry.request.outcome)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.certificate,), self.__dict__
+
+
 class ExpiredError(KiravaleError):
     """The request never commits: f + 1 validators report it absent after `expires_at`."""
 
 
 class PredecessorFailedError(KiravaleError):
-    """In ordered mode, an earlier record failed. Submit both again in order, or skip it."""
+    """An earlier record of an ordered client, or an earlier update of the stream, failed."""
 
 
 class ClosedError(KiravaleError):

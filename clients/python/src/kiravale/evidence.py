@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import VOTE_TAG, CertifiedHead, Vote, VoteKind
 from kiravale.consortium import Consortium
-from kiravale.crypto import is_valid_signature, verify_statement
+from kiravale.crypto import verify_statement
 from kiravale.encoding import (
     U8,
     U16,
@@ -24,7 +24,7 @@ from kiravale.encoding import (
 )
 from kiravale.errors import FormatError, UnknownValidatorSetError, VerificationError
 from kiravale.receipt import FalseRead, MemberRequestQuery, SearchContent
-from kiravale.request import MAX_PAYLOAD_BYTES, Entry, read_submitted_envelope
+from kiravale.request import MAX_PAYLOAD_BYTES, Entry, read_submission
 
 BATCH_TAG = "kiravale/batch/v1"
 
@@ -110,9 +110,9 @@ class InvalidBatch:
         reader = ByteReader(self.run + bytes(MAX_PAYLOAD_BYTES))
         try:
             for _ in range(self.request_index):
-                reader.read_bytes(64 + read_submitted_envelope(reader).payload_length)
-            envelope, signature = read_submitted_envelope(reader), reader.read_bytes(64)
-            payload_digest = sha256(reader.read_bytes(envelope.payload_length)).digest()
+                read_submission(reader)
+            request = read_submission(reader)
+            envelope, payload_digest = request.envelope, sha256(request.payload).digest()
         except FormatError:
             return False
         if reader.offset > len(self.run):
@@ -120,7 +120,7 @@ class InvalidBatch:
         return (
             envelope.ledger_id != consortium.ledger_id
             or envelope.payload_digest != payload_digest
-            or not is_valid_signature(envelope.client, envelope.get_signing_message(), signature)
+            or not request.has_valid_signatures()
         )
 
 

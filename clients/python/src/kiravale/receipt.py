@@ -8,10 +8,22 @@ from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
 from kiravale.consortium import Consortium
 from kiravale.crypto import verify_statement
-from kiravale.encoding import U64, Digest, PublicKey, Signature, VariantCodec, encode_binary
+from kiravale.encoding import (
+    OPTIONAL_JSON,
+    U64,
+    ByteReader,
+    Codec,
+    Digest,
+    PublicKey,
+    Signature,
+    VariantCodec,
+    encode_binary,
+    get_codec,
+)
 from kiravale.errors import UnknownValidatorSetError, VerificationError
 from kiravale.merkle import compute_inclusion_root, compute_range_root
 from kiravale.request import EntryKind, Envelope, NestedEnvelope, hash_leaf
+from kiravale.stream import OUTCOME_CODEC, StreamOutcome, StreamRejection
 
 RECEIPT_TAG = "kiravale/read-receipt/v1"
 _MAX_RECEIPT_BYTES = 196_608
@@ -57,9 +69,13 @@ class SearchContent:
     """The claim that `positions` lists every match from `start` to `end` (excluded)."""
 
     query: Annotated[
-        RequestQuery | str | MemberRequestQuery | None,
+        RequestQuery | str | MemberRequestQuery | bytes | None,
         VariantCodec(
-            request=RequestQuery, trade=str, governance=None, member_request=MemberRequestQuery
+            request=RequestQuery,
+            trade=str,
+            governance=None,
+            member_request=MemberRequestQuery,
+            stream=Digest,
         ),
     ]
     start: U64
@@ -70,10 +86,14 @@ class SearchContent:
     def is_proven(self, entry_count: int, tree_root: bytes) -> bool:
         return all(entry.is_proven(entry_count, tree_root) for entry in self.entries)
 
-    def is_match(self, envelope: Envelope, signer_member: str | None = None) -> bool:
+    def is_match(
+        self, envelope: Envelope, signer_member: str | None = None, outcome: StreamOutcome = None
+    ) -> bool:
         if self.query is None:
             return envelope.kind in (EntryKind.GOVERNANCE, EntryKind.SET_CHANGE)
-        keys = [RequestQuery(envelope.client, envelope.request_id), envelope.trade_id]
+        keys: list[object] = [RequestQuery(envelope.client, envelope.request_id)]
+        if not isinstance(outcome, StreamRejection):
+            keys += [envelope.trade_id, *envelope.list_stream_ids()]
         if signer_member is not None:
             keys.append(MemberRequestQuery(signer_member, envelope.request_id))
         return envelope.kind < EntryKind.HANDOVER and self.query in keys
@@ -122,6 +142,7 @@ class OmittedEntry:
     signature: Signature
     merkle_path: tuple[Digest, ...]
     head: CertifiedHead
+    outcome: Annotated[StreamOutcome, OUTCOME_CODEC, OPTIONAL_JSON] = None
 
     @classmethod
     def from_certificate(cls, certificate: CommitCertificate) -> Self:
@@ -129,28 +150,53 @@ class OmittedEntry:
         location = (entry.position, entry.height, entry.timestamp)
         return cls(
             *location,
-            request.envelope,
+            request.get_signed_envelope(),
             request.signature,
             certificate.merkle_path,
             certificate.head,
+            request.outcome,
         )
 
     def contradicts(self, search: SearchContent, signer_member: str | None = None) -> bool:
         """Does not verify the votes of `head`."""
-        leaf = hash_leaf(self.height, self.timestamp, self.envelope, self.signature)
+        leaf = hash_leaf(self.height, self.timestamp, self.envelope, self.signature, self.outcome)
         content, header = EntryContent(self.position, leaf, self.merkle_path), self.head.header
         return (
-            search.is_match(self.envelope, signer_member)
+            search.is_match(self.envelope, signer_member, self.outcome)
             and search.start <= self.position < search.end
             and self.position not in search.positions
             and content.is_proven(header.entry_count, header.tree_root)
         )
 
 
+class _OmittedEntryCodec(Codec):
+    """In binary, an outcome follows the signature exactly if the envelope has streams."""
+
+    _start_codec = get_codec(tuple[U64, U64, U64, NestedEnvelope, Signature])
+    _end_codec = get_codec(tuple[tuple[Digest, ...], CertifiedHead])
+
+    def read_value(self, reader: ByteReader) -> OmittedEntry:
+        start = self._start_codec.read_value(reader)
+        outcome = OUTCOME_CODEC.read_value(reader) if start[3].streams else None
+        return OmittedEntry(*(*start, *self._end_codec.read_value(reader), outcome))
+
+    def encode_value(self, value: OmittedEntry) -> bytes:
+        start = (value.position, value.height, value.timestamp, value.envelope, value.signature)
+        outcome = OUTCOME_CODEC.encode_value(value.outcome) if value.envelope.streams else b""
+        end = self._end_codec.encode_value((value.merkle_path, value.head))
+        return self._start_codec.encode_value(start) + outcome + end
+
+    def import_json(self, item: object) -> object:
+        return get_codec(OmittedEntry).import_json(item)
+
+    def export_json(self, value: OmittedEntry) -> object:
+        return get_codec(OmittedEntry).export_json(value)
+
+
 @dataclass(frozen=True)
 class FalseRead:
     receipt: SignedReceipt
-    omitted: OmittedEntry | None
+    omitted: Annotated[OmittedEntry, _OmittedEntryCodec()] | None
 
     def get_disputed_range(self) -> range:
         """Returns the positions that were served falsely, if this is faulty."""

@@ -7,14 +7,16 @@ import functools
 import secrets
 import struct
 import time
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from hashlib import sha256
-from typing import TYPE_CHECKING, Annotated, Self
+from typing import TYPE_CHECKING, Annotated, NamedTuple, Self
 from uuid import UUID
 
 from kiravale._arguments import check_type
-from kiravale.crypto import is_valid_signature
+from kiravale.crypto import build_statement, is_valid_signature
 from kiravale.encoding import (
+    OPTIONAL_JSON,
     U32,
     U64,
     ByteListCodec,
@@ -26,14 +28,26 @@ from kiravale.encoding import (
     check_json_type,
     decode_enum,
     decode_utf8,
+    encode_binary,
     encode_utf8,
     get_codec,
 )
 from kiravale.errors import FormatError, VerificationError
+from kiravale.stream import (
+    MAX_UPDATE_COUNT,
+    OUTCOME_CODEC,
+    AppliedUpdates,
+    EnvelopeUpdate,
+    StreamOutcome,
+    StreamRejection,
+    StreamUpdate,
+    WriterIds,
+)
 
 MAX_PAYLOAD_BYTES = 256 << 10
 MAX_TRADE_ID_BYTES = 128
 _ENVELOPE_VERSION = 1
+_STREAM_ENVELOPE_VERSION = 3
 _HINT_TAG = b"\x02"
 _MAX_HINT_COUNT = 8
 #: The fields from `version` to `payload_digest`.
@@ -52,6 +66,7 @@ class EntryKind(enum.IntEnum):
     EVIDENCE = 131
     GOVERNANCE = 132
     SET_CHANGE = 133
+    REJECTION = 134
 
 
 _last_id_time = 0
@@ -76,6 +91,8 @@ class Record:
     request_id: UUID = field(default_factory=generate_request_id)
     #: The id of a record of the same member that must precede this one. Not for ordered mode.
     after: UUID | None = None
+    #: Up to 8 streams. If a condition fails, none changes, and `StreamRejectedError` is raised.
+    streams: Sequence[StreamUpdate] = field(default=(), hash=False)
 
     def __post_init__(self) -> None:
         # A submission checks the other fields, and needs the id to list the record as failed.
@@ -95,16 +112,26 @@ class Envelope:
     trade_id: str
     payload_length: U32
     payload_digest: Digest
+    streams: Annotated[tuple[EnvelopeUpdate, ...], OPTIONAL_JSON] = ()
 
     def __post_init__(self) -> None:
         _check_length("trade_id", len(encode_utf8(self.trade_id)), MAX_TRADE_ID_BYTES)
         _check_length("payload", self.payload_length, MAX_PAYLOAD_BYTES)
+        if self.streams:
+            stream_ids = self.list_stream_ids()
+            if len(stream_ids) > MAX_UPDATE_COUNT or stream_ids != sorted(set(stream_ids)):
+                raise FormatError(f"expected at most {MAX_UPDATE_COUNT} streams, in order of id")
+            if EntryKind.HANDOVER <= self.kind != EntryKind.REJECTION:
+                raise FormatError("a system entry cannot update a stream")
+
+    def list_stream_ids(self) -> list[bytes]:
+        return [update.compute_stream_id(self.ledger_id) for update in self.streams]
 
     @property
     def encoding(self) -> bytes:
         trade_id = encode_utf8(self.trade_id)
         encoding = _FIXED_FIELDS.pack(
-            _ENVELOPE_VERSION,
+            _STREAM_ENVELOPE_VERSION if self.streams else _ENVELOPE_VERSION,
             self.ledger_id,
             self.client,
             self.request_id.bytes,
@@ -113,33 +140,82 @@ class Envelope:
             self.payload_length,
             self.payload_digest,
         )
-        return encoding + _encode_after(self.after) + bytes([len(trade_id)]) + trade_id
+        encoding += _encode_after(self.after) + bytes([len(trade_id)]) + trade_id
+        if self.streams:
+            encoding += bytes([len(self.streams)]) + b"".join(map(encode_binary, self.streams))
+        return encoding
 
     @classmethod
     def read_binary(cls, reader: ByteReader) -> Self:
         fields = _FIXED_FIELDS.unpack(reader.read_bytes(_FIXED_FIELDS.size))
         version, ledger_id, client, id_bytes, expires_at, kind, length, digest = fields
-        if version != _ENVELOPE_VERSION:
-            raise FormatError(f"request version is {version}, expected {_ENVELOPE_VERSION}")
+        if version not in (_ENVELOPE_VERSION, _STREAM_ENVELOPE_VERSION):
+            raise FormatError(f"request version is {version}, expected 1 or 3")
         after = UUID(bytes=reader.read_bytes(16)) if reader.read_flag() else None
         trade_id = decode_utf8(reader.read_bytes(reader.read_integer(1)))
         request_id, kind = UUID(bytes=id_bytes), _decode_kind(kind)
-        return cls(ledger_id, client, request_id, expires_at, after, kind, trade_id, length, digest)
+        streams: tuple[EnvelopeUpdate, ...] = ()
+        if version == _STREAM_ENVELOPE_VERSION:
+            codec = get_codec(EnvelopeUpdate)
+            streams = tuple(codec.read_value(reader) for _ in range(reader.read_integer(1)))
+            if not streams:
+                raise FormatError("an envelope of version 3 has no stream")
+        return cls(
+            ledger_id,
+            client,
+            request_id,
+            expires_at,
+            after,
+            kind,
+            trade_id,
+            length,
+            digest,
+            streams,
+        )
 
     def get_signing_message(self) -> bytes:
-        return b"\x13kiravale/request/v1" + self.encoding
+        return b"\x13kiravale/request/" + (b"v3" if self.streams else b"v1") + self.encoding
+
+
+class StreamState(NamedTuple):
+    version: int
+    last_writer: int
+    writers: WriterIds
 
 
 @dataclass(frozen=True, slots=True)
 class Request:
+    #: In a rejection its kind is `REJECTION`, so that no reader takes it for a record.
     envelope: Envelope
     signature: bytes
     payload: bytes
+    outcome: StreamOutcome = None
+    #: In a rejection, the kind that the client signed.
+    rejected_kind: EntryKind | None = None
+
+    @classmethod
+    def from_parts(
+        cls, envelope: Envelope, signature: bytes, payload: bytes, outcome: StreamOutcome
+    ) -> Self:
+        """`envelope` is the signed one."""
+        if envelope.kind == EntryKind.REJECTION:
+            raise FormatError("no envelope has the kind rejection")
+        if outcome is None:
+            return cls(envelope, signature, payload)
+        update_count = len(envelope.streams)
+        if isinstance(outcome, AppliedUpdates) and 0 < update_count == len(outcome.updates):
+            return cls(envelope, signature, payload, outcome)
+        if isinstance(outcome, StreamRejection) and outcome.update_index < update_count:
+            marked = replace(envelope, kind=EntryKind.REJECTION)
+            return cls(marked, signature, b"", outcome, envelope.kind)
+        raise FormatError(f"the stream outcome does not match the {update_count} updates")
 
     @classmethod
     def read_binary(cls, reader: ByteReader) -> Self:
-        envelope = Envelope.read_binary(reader)
-        return cls(envelope, reader.read_bytes(64), reader.read_bytes(envelope.payload_length))
+        envelope, signature = Envelope.read_binary(reader), reader.read_bytes(64)
+        outcome = OUTCOME_CODEC.read_value(reader) if envelope.streams else None
+        length = 0 if isinstance(outcome, StreamRejection) else envelope.payload_length
+        return cls.from_parts(envelope, signature, reader.read_bytes(length), outcome)
 
     @classmethod
     def decode_bytes(cls, data: bytes) -> Self:
@@ -148,30 +224,64 @@ class Request:
         reader.check_end()
         return request
 
+    def get_signed_envelope(self) -> Envelope:
+        kind = self.rejected_kind
+        return replace(self.envelope, kind=kind) if kind else self.envelope
+
+    def get_stream_states(self) -> dict[bytes, StreamState]:
+        """Returns, by stream id, the state in which this record leaves each of its streams."""
+        if not isinstance(outcome := self.outcome, AppliedUpdates):
+            return {}
+        states = (
+            StreamState(it.version, outcome.writer, update.next_writers or it.previous_writers)
+            for update, it in zip(self.envelope.streams, outcome.updates, strict=True)
+        )
+        return dict(zip(self.envelope.list_stream_ids(), states, strict=True))
+
     def encode_bytes(self) -> bytes:
-        return self.envelope.encoding + self.signature + self.payload
+        envelope = self.get_signed_envelope()
+        return _encode_signed_part(envelope, self.signature, self.outcome) + self.payload
 
     def verify_payload(self) -> None:
+        if isinstance(self.outcome, StreamRejection) or self.rejected_kind:
+            signed_envelope = self.get_signed_envelope()
+            if self != self.from_parts(signed_envelope, self.signature, b"", self.outcome):
+                raise VerificationError("the fields of the rejection contradict each other")
+            return
         actual = (len(self.payload), sha256(self.payload).digest())
         if actual != (self.envelope.payload_length, self.envelope.payload_digest):
             raise VerificationError("the payload does not match payload_length and payload_digest")
+
+    def has_valid_signatures(self) -> bool:
+        """Checks the client's signature, and the name proofs."""
+        envelope = self.get_signed_envelope()
+        request_key = envelope.client + envelope.request_id.bytes
+        statement = build_statement("kiravale/stream-creation/v1", envelope.ledger_id, request_key)
+        proofs = [
+            (it.name_key, statement, it.name_proof) for it in envelope.streams if it.name_proof
+        ]
+        proofs.append((envelope.client, envelope.get_signing_message(), self.signature))
+        return all(is_valid_signature(*proof) for proof in proofs)
 
     def verify(self, ledger_id: bytes) -> None:
         envelope = self.envelope
         if envelope.ledger_id != ledger_id:
             raise VerificationError(f"the request is for ledger {envelope.ledger_id.hex()}")
         self.verify_payload()
-        if not is_valid_signature(envelope.client, envelope.get_signing_message(), self.signature):
+        if not self.has_valid_signatures():
             raise VerificationError("the client's signature is invalid")
 
 
-def read_submitted_envelope(reader: ByteReader) -> Envelope:
-    """Reads an envelope of a batch, where up to `_MAX_HINT_COUNT` hints may precede it."""
+def read_submission(reader: ByteReader) -> Request:
+    """Reads a request of a batch, where up to `_MAX_HINT_COUNT` hints may precede it."""
     for _ in range(_MAX_HINT_COUNT):
         if copy.copy(reader).read_bytes(1) != _HINT_TAG:
             break
         reader.read_bytes(17)
-    return Envelope.read_binary(reader)
+    request = Request.read_binary(reader)
+    if request.outcome:
+        raise FormatError("a submission has a stream outcome")
+    return request
 
 
 def compute_link(request_id: UUID, after: UUID | None) -> UUID:
@@ -209,11 +319,19 @@ class _Base64Codec(ByteListCodec):
         return base64.b64encode(value).decode()
 
 
-@dataclass
+@dataclass(kw_only=True)
 class _JsonRequest:
     envelope: Envelope
     signature: Signature
+    applied: Annotated[AppliedUpdates | None, OPTIONAL_JSON] = None
     payload_base64: Annotated[bytes, _Base64Codec()]
+
+
+@dataclass
+class _JsonRejection:
+    envelope: Envelope
+    signature: Signature
+    cause: StreamRejection
 
 
 class _RequestCodec(Codec):
@@ -224,13 +342,26 @@ class _RequestCodec(Codec):
         return ByteListCodec().encode_value(value.encode_bytes())
 
     def import_json(self, item: object) -> Request:
+        if isinstance(item, dict) and item.keys() == {"rejection"}:
+            fields = get_codec(_JsonRejection).import_json(item["rejection"])
+            return Request.from_parts(fields.envelope, fields.signature, b"", fields.cause)
         fields = get_codec(_JsonRequest).import_json(item)
         if len(fields.payload_base64) != fields.envelope.payload_length:
             raise FormatError("the payload does not match payload_length")
-        return Request(fields.envelope, fields.signature, fields.payload_base64)
+        return Request.from_parts(
+            fields.envelope, fields.signature, fields.payload_base64, fields.applied
+        )
 
     def export_json(self, value: Request) -> object:
-        fields = _JsonRequest(value.envelope, value.signature, value.payload)
+        if isinstance(value.outcome, StreamRejection):
+            rejection = _JsonRejection(value.get_signed_envelope(), value.signature, value.outcome)
+            return {"rejection": get_codec(_JsonRejection).export_json(rejection)}
+        fields = _JsonRequest(
+            envelope=value.envelope,
+            signature=value.signature,
+            applied=value.outcome,
+            payload_base64=value.payload,
+        )
         return get_codec(_JsonRequest).export_json(fields)
 
 
@@ -289,9 +420,22 @@ class Entry(_DeferredRequest):
 
     def compute_leaf_hash(self) -> bytes:
         request = self.request
-        return hash_leaf(self.height, self.timestamp, request.envelope, request.signature)
+        return hash_leaf(
+            self.height,
+            self.timestamp,
+            request.get_signed_envelope(),
+            request.signature,
+            request.outcome,
+        )
 
 
-def hash_leaf(height: int, timestamp: int, envelope: Envelope, signature: bytes) -> bytes:
+def hash_leaf(
+    height: int, timestamp: int, envelope: Envelope, signature: bytes, outcome: StreamOutcome = None
+) -> bytes:
     prefix = struct.pack("<BQQ", 0, height, timestamp)
-    return sha256(prefix + envelope.encoding + signature).digest()
+    return sha256(prefix + _encode_signed_part(envelope, signature, outcome)).digest()
+
+
+def _encode_signed_part(envelope: Envelope, signature: bytes, outcome: StreamOutcome) -> bytes:
+    outcome_bytes = OUTCOME_CODEC.encode_value(outcome) if envelope.streams or outcome else b""
+    return envelope.encoding + signature + outcome_bytes

@@ -15,6 +15,7 @@ from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.stream_proof import StreamProof, StreamStatus
 from kiravale.subscription import Cursor, Subscription
 
 T = TypeVar("T")
@@ -86,15 +87,23 @@ class Client:
     def get_timeline(self, trade_id: str, start: int = 0, timeout_s: float | None = 30) -> Timeline:
         return self._run_operation(self._session.get_timeline(trade_id, start), timeout_s)
 
+    def get_stream(self, name: str, timeout_s: float | None = 30) -> StreamStatus:
+        return self._run_operation(self._session.get_stream(name), timeout_s)
+
+    def prove_stream(self, name: str, timeout_s: float | None = 30) -> StreamProof:
+        return self._run_operation(self._session.prove_stream(name), timeout_s)
+
     def subscribe(
         self,
         start: int,
         kinds: Collection[EntryKind] = (),
         members: Collection[str] = (),
         timeout_s: float | None = None,
+        *,
+        stream_writer: str | None = None,
     ) -> Subscription[SubscriptionUpdate]:
         """`timeout_s` limits the wait for each update. The iterator continues after a timeout."""
-        subscription = self._session.open_subscription(start, kinds, members)
+        subscription = self._session.open_subscription(start, kinds, members, stream_writer)
         return Subscription(Cursor(self._session, subscription, lambda it: [it]), timeout_s)
 
     def follow(self, start: int, timeout_s: float | None = None) -> Subscription[Entry]:

@@ -3,13 +3,13 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_client::{Error, RequestOutcome, ValidatorClient};
+use kiravale_client::{Consortium, Error, RequestOutcome, ValidatorClient};
 use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestKey, Role};
 
 use super::connection::Connection;
 use super::freshness::FreshnessArguments;
 use super::stored_history::{Selection, SourceArguments};
-use crate::record::RecordArguments;
+use crate::record::{RecordArguments, RecordOutput, require_record};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("selector").required(true))]
@@ -48,7 +48,7 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
         (None, None) => unreachable!("the selector group is required"),
     };
     connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await??;
-    output.write_record(&certificate, connection.get_consortium())
+    write_entry(arguments, output, &certificate, connection.get_consortium())
 }
 
 fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
@@ -75,7 +75,18 @@ fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
         let count = end - start;
         format!("found no such entry in {path:?}, which has {count} entries from position {start}")
     })?;
-    output.write_record(&record, &selection.consortium)
+    write_entry(arguments, output, &record, &selection.consortium)
+}
+
+/// A look-up by request id succeeds only if the request is recorded.
+fn write_entry(
+    arguments: &Arguments,
+    output: RecordOutput,
+    certificate: &CommitCertificate,
+    consortium: &Consortium,
+) -> Result<()> {
+    output.write_record(certificate, consortium)?;
+    arguments.request_id.map_or(Ok(()), |_| require_record(certificate, consortium))
 }
 
 pub(super) async fn get_by_position(
@@ -98,9 +109,11 @@ async fn get_by_request_id(
     client: Option<PublicKey>,
 ) -> Result<CommitCertificate> {
     let key = RequestKey { client: client.unwrap_or(connection.public_key), request_id };
-    let absent_at_head = match query_outcome(connection, key).await? {
-        RequestOutcome::Committed(certificate) => return Ok(certificate),
-        RequestOutcome::Absent(head) => head,
+    let absent_at_head = match query_outcome(connection, key).await {
+        Ok(RequestOutcome::Committed(certificate)) => return Ok(certificate),
+        Ok(RequestOutcome::Absent(head)) => head,
+        Err(Error::StreamRejected(rejection)) => return Ok(*rejection),
+        Err(error) => return Err(error.into()),
     };
     let mut scope = format!("of client {}", key.client);
     let role =

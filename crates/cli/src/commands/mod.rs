@@ -24,6 +24,7 @@ pub mod sign;
 pub mod status;
 pub mod storage_secret;
 mod stored_history;
+pub mod stream;
 pub mod submit;
 pub mod subscribe;
 pub mod timeline;

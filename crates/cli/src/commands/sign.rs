@@ -8,6 +8,7 @@ use kiravale_client::record_file::{parse_kind, parse_trade_id};
 use kiravale_types::{EntryKind, Request, RequestContent, RequestId, Timestamp};
 
 use super::connection::CredentialArguments;
+use super::stream::UpdateArguments;
 use super::submit::read_payload;
 use crate::output::print_json;
 
@@ -34,6 +35,8 @@ pub struct Arguments {
     #[arg(value_parser = clap::value_parser!(u64).range(30..=86_400))]
     lifetime_s: u64,
     #[command(flatten)]
+    updates: UpdateArguments,
+    #[command(flatten)]
     credentials: CredentialArguments,
 }
 
@@ -49,5 +52,10 @@ pub fn print_signed_request(arguments: &Arguments) -> Result<()> {
         trade_id: arguments.trade_id.clone(),
         payload: payload.into(),
     };
-    print_json(&Request::sign(*consortium.get_committee().get_ledger_id(), &key, &content)?)
+    print_json(&Request::sign_updates(
+        &consortium.get_committee(),
+        &key,
+        &content,
+        &arguments.updates.build_updates()?,
+    )?)
 }

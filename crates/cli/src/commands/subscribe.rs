@@ -21,6 +21,9 @@ pub struct Arguments {
     /// The first position. To resume, pass the last processed position plus 1
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     start_position: u64,
+    /// Only records of streams that this member may write before or after the record
+    #[arg(long, value_name = "NAME")]
+    stream_writer: Option<String>,
     #[command(flatten)]
     filter: FilterArguments,
     #[command(flatten)]
@@ -40,7 +43,10 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     // A subscription waits for validators without a timeout, so an unreachable ledger must show here.
     connection.wait_for_response(connection.client.get_head()).await??;
     let (start, filter) = (Position(arguments.start_position), arguments.filter.build_filter());
-    let mut updates = connection.client.subscribe_between(start, filter, times);
+    let mut updates = match &arguments.stream_writer {
+        Some(writer) => connection.client.subscribe_to_streams(start, filter, times, writer),
+        None => connection.client.subscribe_between(start, filter, times),
+    };
     let print_updates = async {
         while let Some(update) = updates.try_next().await? {
             while let Err(error) = connection.client.fetch_members(&update.entries).await {

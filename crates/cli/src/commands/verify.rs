@@ -1,22 +1,26 @@
 //! `kiravale verify`.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_types::encoding::{parse_json, parse_strict_json};
 use kiravale_types::evidence::{Evidence, EvidenceError};
-use kiravale_types::text_file::parse_text_file;
+use kiravale_types::stream::{StreamProof, StreamProofError};
+use kiravale_types::text_file::{MAX_TEXT_FILE_BYTES, parse_large_text_file, parse_text_file};
 use kiravale_types::{CertificateError, CommitCertificate, Committee, PublicKey};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::GenesisArgument;
+use super::stream::{MAX_PROOF_BYTES, PROOF_PREFIX, verify_proof};
 use crate::output::{escape_text, print_json, print_line};
 use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The JSON file of a commit certificate or of evidence
+    /// The JSON file of a commit certificate, of a stream proof or of evidence
     file: PathBuf,
     #[command(flatten)]
     genesis: GenesisArgument,
@@ -31,18 +35,33 @@ pub struct Undecided;
 enum Document {
     Certificate(CommitCertificate),
     Evidence(Box<Evidence>),
+    StreamProof(StreamProof),
 }
 
-/// The key that only an evidence file has.
+/// The keys that only evidence, and only a stream proof, has.
 #[derive(serde::Deserialize)]
 struct DocumentKeys {
     offense: Option<IgnoredAny>,
+    receipts: Option<IgnoredAny>,
 }
 
 pub fn verify_file(arguments: &Arguments) -> Result<()> {
     let consortium = arguments.genesis.open_consortium()?;
     let (path, committee) = (&arguments.file, consortium.get_committee());
-    match parse_text_file(path, parse_document)? {
+    match read_document(path)? {
+        Document::StreamProof(proof) => {
+            ensure!(
+                !arguments.record.has_output_file(),
+                "{path:?} is a stream proof, which has no single record"
+            );
+            let result = verify_proof(&proof, &consortium, arguments.record.json);
+            result.map_err(|error| match error.downcast_ref() {
+                Some(StreamProofError::Certificate(CertificateError::ValidatorSet(_))) => {
+                    error.context(Undecided)
+                }
+                _ => error.context(format!("stream proof {path:?} is not valid")),
+            })
+        }
         Document::Certificate(certificate) => {
             let ledger_id = committee.get_ledger_id();
             let result = certificate.verify(&committee);
@@ -82,11 +101,27 @@ pub(super) fn describe_server(key: &PublicKey, committee: &Committee) -> String 
     }
 }
 
+/// Only a stream proof, as `kiravale stream` writes it, may exceed the limit of other files.
+fn read_document(path: &Path) -> Result<Document> {
+    let mut prefix = [0; PROOF_PREFIX.len()];
+    let is_large_proof = path.metadata().is_ok_and(|it| it.len() > MAX_TEXT_FILE_BYTES as u64)
+        && File::open(path).and_then(|file| file.read_exact_at(&mut prefix, 0)).is_ok()
+        && prefix == PROOF_PREFIX.as_bytes();
+    Ok(match is_large_proof {
+        true => Document::StreamProof(parse_large_text_file(path, MAX_PROOF_BYTES, parse_json)?),
+        false => parse_text_file(path, parse_document)?,
+    })
+}
+
 fn parse_document(text: &str) -> serde_json::Result<Document> {
-    if parse_json(text).is_ok_and(|keys: DocumentKeys| keys.offense.is_some()) {
-        parse_strict_json(text).map(Document::Evidence)
-    } else {
-        parse_strict_json(text).map(Document::Certificate)
+    match parse_json(text) {
+        Ok(DocumentKeys { offense: Some(_), .. }) => {
+            parse_strict_json(text).map(Document::Evidence)
+        }
+        Ok(DocumentKeys { receipts: Some(_), .. }) => {
+            parse_strict_json(text).map(Document::StreamProof)
+        }
+        _ => parse_strict_json(text).map(Document::Certificate),
     }
 }
 

@@ -56,6 +56,19 @@ pub(super) struct SignedRequest {
 }
 
 impl Chain {
+    /// Returns a chain whose first record follows `after`.
+    pub fn new_after(after: Option<RequestId>) -> Self {
+        Self { last_recorded_id: after, ..Self::default() }
+    }
+
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub fn is_pending(&self, request_id: &RequestId) -> bool {
+        self.numbers.contains_key(request_id)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.entries.is_empty() && self.failed_records.is_empty()
     }
@@ -143,11 +156,15 @@ impl Chain {
     pub fn complete_entry(&mut self, number: u64, result: Result<CommitCertificate, Error>) {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
+        // After a conflict, the versions that later records expect would be those of other records.
+        let has_updates = entry.signed.as_ref().is_some_and(|it| it.request.has_updates());
         let error = match &result {
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
             }
-            Err(Error::Conflict(certificate)) => {
+            Err(Error::Conflict(certificate))
+                if !has_updates && certificate.entry.request.get_rejection().is_none() =>
+            {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
             }
             Err(error) => error.clone(),

@@ -3,6 +3,7 @@
 
 mod chain;
 mod failed_records;
+mod stream_routes;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -16,10 +17,11 @@ use tokio::time::timeout;
 
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
+use self::stream_routes::{ChainMember, StreamRoutes};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
-use crate::{Error, Signer};
+use crate::{Error, Record, Signer};
 
 /// A look-up only saves signatures, so its timeout grows with the number that it can save.
 const MIN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,8 +30,18 @@ const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// The most concurrent signatures of requests with a new `after`.
 const MAX_SIGNING_COUNT: usize = 16;
 
-/// The trade id of a file's rows, or `None` for the records of an ordered client.
-pub(crate) type ChainKey = Option<Arc<str>>;
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum ChainKey {
+    /// The records of an ordered client.
+    Client,
+    /// The rows of a file with this trade id.
+    Trade(Arc<str>),
+    /// Pipelined updates of streams, from the call with this number. A failure blocks no later call.
+    Streams(u64),
+}
+
+/// The outcomes of records of other chains. Each must be recorded before an entry is signed.
+pub(crate) type Prerequisites = Vec<oneshot::Receiver<Outcome>>;
 
 /// For each chain, the ids to look up.
 type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
@@ -44,6 +56,7 @@ pub(crate) struct Chains {
 #[derive(Default)]
 struct State {
     chains: HashMap<ChainKey, Chain>,
+    stream_routes: StreamRoutes,
     last_number: u64,
     /// The chains that wait for the next look-up.
     lookup_keys: HashSet<ChainKey>,
@@ -74,43 +87,72 @@ impl Chains {
 
     /// Registers a call, whose outcome goes to `caller`. It returns a new entry, or
     /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
+    ///
+    /// Without a `key`, the record joins the chain of a pending update of one of its streams.
     pub fn add_call(
         self: &Arc<Self>,
-        key: &ChainKey,
-        request_id: RequestId,
+        key: Option<ChainKey>,
+        record: &Record,
         caller: oneshot::Sender<Outcome>,
-    ) -> Option<EntryGuard> {
-        let state = &mut *self.state.lock();
-        let chain = state.chains.entry(key.clone()).or_default();
+    ) -> Option<(EntryGuard, Prerequisites)> {
+        let State { chains, stream_routes, last_number, .. } = &mut *self.state.lock();
+        let is_pending = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
+            chains.get(key).is_some_and(|chain| chain.is_pending(request_id))
+        };
+        *last_number += 1;
+        let (number, request_id) = (*last_number, record.request_id);
+        let mut predecessors = stream_routes.list_predecessors(&record.streams);
+        predecessors.retain(|member| is_pending(chains, member));
+        let after = record.after.filter(|_| key.is_none());
+        let key = key.unwrap_or_else(|| {
+            let retried = stream_routes.find_record(request_id).filter(|it| is_pending(chains, it));
+            let member =
+                retried.or_else(|| predecessors.first().filter(|_| after.is_none()).cloned());
+            member.map_or(ChainKey::Streams(number), |(key, _)| key)
+        });
+        let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
         if let Some(callers) = chain.join_entry(request_id) {
             callers.push(caller);
             return None;
         }
-        if !chain.failed_records.admit_call(request_id) {
+        if !matches!(key, ChainKey::Streams(_)) && !chain.failed_records.admit_call(request_id) {
             let _ = caller.send(Err(Error::PredecessorFailed));
             return None;
         }
-        state.last_number += 1;
-        let number = state.last_number;
         chain.push_entry(number, request_id, caller);
-        Some(self.build_guard(key, number, Error::PredecessorFailed))
+        let mut prerequisites = Vec::new();
+        for (other_key, id) in predecessors.iter().filter(|member| member.0 != key) {
+            let (sender, receiver) = oneshot::channel();
+            let callers = chains.get_mut(other_key).and_then(|chain| chain.join_entry(*id));
+            callers.expect("the predecessor is pending").push(sender);
+            prerequisites.push(receiver);
+        }
+        if !record.streams.is_empty() {
+            let member = (key.clone(), request_id);
+            stream_routes.insert_record(member, &record.streams, |it| is_pending(chains, it));
+        }
+        Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
     }
 
     pub fn list_failed_ids(&self) -> Vec<RequestId> {
         let state = self.state.lock();
-        state.chains.get(&None).map(|chain| chain.failed_records.list_ids()).unwrap_or_default()
+        state
+            .chains
+            .get(&ChainKey::Client)
+            .map(|chain| chain.failed_records.list_ids())
+            .unwrap_or_default()
     }
 
     pub fn fail_record(&self, request_id: RequestId) {
         let mut state = self.state.lock();
-        let chain = state.chains.entry(None).or_default();
+        let chain = state.chains.entry(ChainKey::Client).or_default();
         if chain.join_entry(request_id).is_none() {
             chain.failed_records.append_id(request_id);
         }
     }
 
     pub fn skip_failed_records(&self, request_ids: &[RequestId]) {
-        if let Some(chain) = self.state.lock().chains.get_mut(&None) {
+        if let Some(chain) = self.state.lock().chains.get_mut(&ChainKey::Client) {
             request_ids.iter().for_each(|&request_id| chain.failed_records.remove_id(request_id));
         }
     }
@@ -142,7 +184,12 @@ impl Chains {
             });
         }
         let outdated_requests = std::mem::take(&mut chain.outdated_requests);
-        if chain.is_idle() && key.is_some() {
+        let is_finished = match key {
+            ChainKey::Client => false,
+            ChainKey::Trade(_) => chain.is_idle(),
+            ChainKey::Streams(_) => !chain.has_entries(),
+        };
+        if is_finished {
             state.chains.remove(key);
         } else if chain.has_broken_link() && undelivered_jobs.is_empty() {
             state.lookup_keys.insert(key.clone());

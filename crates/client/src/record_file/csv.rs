@@ -6,10 +6,21 @@
 use std::io::BufRead;
 
 use super::lines::LineReader;
+use super::stream_fields::StreamFields;
 use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name, parse_kind};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
-const COLUMN_NAMES: [&str; 5] = ["kind", "trade_id", "payload", "payload_base64", "request_id"];
+const COLUMN_NAMES: [&str; 9] = [
+    "kind",
+    "trade_id",
+    "payload",
+    "payload_base64",
+    "request_id",
+    "stream",
+    "expected_version",
+    "writers",
+    "streams",
+];
 /// The index of `payload` in [`COLUMN_NAMES`].
 const PAYLOAD_COLUMN: usize = 2;
 
@@ -140,13 +151,14 @@ impl Header {
                 }
             }
         }
-        let [kind, trade_id, payload, payload_base64, request_id] = values;
+        let [kind, trade_id, payload, payload_base64, request_id, stream_cells @ ..] = values;
+        let streams = StreamFields::parse_cells(stream_cells)?.into_updates()?;
         if self.is_padded && payload.as_ref().is_some_and(|text| text != text.trim_matches(' ')) {
             return Err("the header has spaces around its names, so the spaces around this \
                         payload are ambiguous; remove the spaces next to the separators"
                 .into());
         }
         let (kind, trade_id) = (kind.unwrap_or_default(), trade_id.unwrap_or_default());
-        Ok(Fields { kind, trade_id, payload, payload_base64, request_id })
+        Ok(Fields { kind, trade_id, payload, payload_base64, request_id, streams })
     }
 }

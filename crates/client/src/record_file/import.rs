@@ -13,7 +13,7 @@ use kiravale_types::{CommitCertificate, Digest, EntryKind, Request, RequestId, c
 
 use super::Row;
 use crate::ordering::Dependency;
-use crate::{Client, Error, Record};
+use crate::{Client, Error, Record, StreamUpdate};
 
 /// The trade id of an opening record that is no row.
 const MARKER_TRADE_ID: &str = "kiravale/import";
@@ -27,7 +27,7 @@ pub struct Import {
     id: ImportId,
     /// A hash of the rows that does not depend on their order.
     row_sum: u128,
-    /// The first row that has a derived id and is the first of its trade. Recording it before all
+    /// The first row that has a derived id and no stream, and is the first of its trade. Recording it before all
     /// others keeps the order of every trade, and every explicit id.
     opening_row: Option<Record>,
     /// Those of the rows before `opening_row`. A collision only selects a later row.
@@ -76,15 +76,17 @@ impl Import {
 
     /// Adds the next row of a [`super::RecordReader`] that has this import's id.
     pub fn add_row(&mut self, Row { record, has_derived_id, is_text, .. }: &Row) {
-        let Record { request_id, kind, trade_id, payload, .. } = record;
+        let Record { request_id, kind, trade_id, payload, streams, .. } = record;
         // A derived id already covers the content.
-        let content = (!has_derived_id).then(|| hash_content(*kind, trade_id, payload, *is_text));
+        let content =
+            (!has_derived_id).then(|| hash_content(*kind, trade_id, payload, *is_text, streams));
         let digest = Digest::hash_value("kiravale/import-summand/v1", &(request_id, content));
         let summand = u128::from_le_bytes(RequestId::from_digest(&digest).0);
         self.row_sum = self.row_sum.wrapping_add(summand);
         if self.opening_row.is_none()
             && self.trade_hashes.insert(self.trade_hashes.hasher().hash_one(trade_id))
             && *has_derived_id
+            && streams.is_empty()
         {
             self.opening_row = Some(record.clone());
         }
@@ -105,7 +107,7 @@ impl Import {
     pub fn match_opening_record(&self, opening_record: &Request) -> Option<RequestId> {
         let (kind, trade_id) = (opening_record.get_kind(), opening_record.get_trade_id());
         let row_ids = [true, false].map(|is_text| {
-            let content = hash_content(kind, trade_id, opening_record.get_payload(), is_text);
+            let content = hash_content(kind, trade_id, opening_record.get_payload(), is_text, &[]);
             self.id.derive_row_id(content, 0)
         });
         row_ids.into_iter().find(|&id| opening_record.get_after() == Some(self.derive_label(id)))
@@ -122,7 +124,7 @@ impl Import {
     fn build_marker(&self) -> Record {
         let (kind, row_sum) = (EntryKind::ShipmentHandoff, format!("{:032x}", self.row_sum));
         let payload = serde_json::json!({"import_id": self.id.0, "row_sum": row_sum}).to_string();
-        let content = hash_content(kind, MARKER_TRADE_ID, payload.as_bytes(), false);
+        let content = hash_content(kind, MARKER_TRADE_ID, payload.as_bytes(), false, &[]);
         Record::new(kind, MARKER_TRADE_ID, payload)
             .with_request_id(self.id.derive_row_id(content, 0))
     }
@@ -143,11 +145,16 @@ pub(super) fn hash_content(
     trade_id: &str,
     payload: &[u8],
     is_text: bool,
+    streams: &[StreamUpdate],
 ) -> Digest {
     let payload = if is_text { normalize_line_ends(payload) } else { payload.into() };
     // The record of a multi-line text row can have other bytes, so no Base64 row may take its id.
     let is_multi_line = is_text && payload.contains(&b'\n');
-    Digest::hash_value("kiravale/row-content/v1", &(kind as u8, trade_id, is_multi_line, &*payload))
+    let content = (kind as u8, trade_id, is_multi_line, &*payload);
+    match streams {
+        [] => Digest::hash_value("kiravale/row-content/v1", &content),
+        _ => Digest::hash_value("kiravale/row-content/v2", &(content, streams)),
+    }
 }
 
 /// Returns the first bytes of `digest`, marked as a version 8 UUID.

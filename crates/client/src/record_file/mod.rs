@@ -5,6 +5,7 @@ mod import;
 #[cfg(test)]
 mod import_tests;
 mod lines;
+mod stream_fields;
 #[cfg(test)]
 mod tests;
 
@@ -22,7 +23,8 @@ use self::csv::{Header, has_open_quote, is_row_like};
 use self::import::hash_content;
 pub use self::import::{Import, ImportId};
 use self::lines::LineReader;
-use crate::Record;
+use self::stream_fields::StreamFields;
+use crate::{Record, StreamUpdate, Writers};
 
 /// The message of the [`RowError`] of each row that has neither a request id nor an import id.
 pub const MISSING_ID_MESSAGE: &str = "the row has no request_id";
@@ -85,6 +87,7 @@ struct Fields {
     payload: Option<String>,
     payload_base64: Option<String>,
     request_id: Option<String>,
+    streams: Vec<StreamUpdate>,
 }
 
 #[derive(serde::Deserialize)]
@@ -97,6 +100,10 @@ struct JsonRow<'a> {
     #[serde(default, deserialize_with = "deserialize_present")]
     payload_base64: Option<Option<String>>,
     request_id: Option<String>,
+    stream: Option<String>,
+    expected_version: Option<u64>,
+    writers: Option<Writers>,
+    streams: Option<Vec<StreamUpdate>>,
 }
 
 impl<R: BufRead> RecordReader<R> {
@@ -171,13 +178,26 @@ impl<R: BufRead> RecordReader<R> {
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
         let request_id = match id_text {
-            None => self.derive_request_id(hash_content(kind, &trade_id, &payload, is_text))?,
+            None => self.derive_request_id(hash_content(
+                kind,
+                &trade_id,
+                &payload,
+                is_text,
+                &fields.streams,
+            ))?,
             Some(text) => text.parse().map_err(|_| format!("request_id {text:?} is not a UUID"))?,
         };
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
-        let record = Record { request_id, kind, trade_id, payload: payload.into(), after: None };
+        let record = Record {
+            request_id,
+            kind,
+            trade_id,
+            payload: payload.into(),
+            after: None,
+            streams: fields.streams,
+        };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
     }
 
@@ -246,15 +266,25 @@ fn deserialize_present<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
 fn parse_json_row(line: &str) -> Result<Fields, String> {
     // The parser sees one line, so the line number in its messages is always 1.
     let describe = |error: serde_json::Error| error.to_string().replace(" at line 1 ", " at ");
-    let JsonRow { kind, trade_id, payload, payload_base64, request_id } =
-        serde_json::from_str(line.trim_end()).map_err(describe)?;
+    let JsonRow {
+        kind,
+        trade_id,
+        payload,
+        payload_base64,
+        request_id,
+        stream,
+        expected_version,
+        writers,
+        streams,
+    } = serde_json::from_str(line.trim_end()).map_err(describe)?;
     let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
     let payload_base64 = payload_base64.flatten();
     let payload = payload.map(|json| {
         if json.starts_with('"') { serde_json::from_str(json) } else { Ok(json.to_owned()) }
     });
     let payload = payload.transpose().map_err(describe)?;
-    Ok(Fields { kind, trade_id, payload, payload_base64, request_id })
+    let streams = StreamFields { stream, expected_version, writers, streams }.into_updates()?;
+    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, streams })
 }
 
 fn decode_payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, String> {

@@ -203,6 +203,7 @@ impl Target for ApiTarget {
                 filter: Some(v1::PayloadFilter {
                     kinds: vec![1, 3].into(),
                     clients: Some(vec![1; 64].into()),
+                    stream_writer: Some(1),
                 }),
                 ..Default::default()
             }),

@@ -77,6 +77,7 @@ pub(super) async fn execute_workload(
         clients,
         recorder: recorder.clone(),
         has_random_ids: options.parameters.random_request_ids,
+        streams: workload.streams,
         start: None,
     };
     let wait_for_mode = async || {

@@ -29,7 +29,7 @@ use rand_distr::{Distribution, Zipf};
 use rayon::prelude::*;
 
 use crate::load::{Arrival, RequestGenerator, RequestParameters};
-use crate::workload::Workload;
+use crate::workload::{Streams, Workload};
 
 /// The history ends before the run even at 8 billion entries.
 const HISTORY_AGE: Duration = Duration::from_secs(24 * 3600);
@@ -48,6 +48,7 @@ struct Preloader<'a> {
     signers: Vec<DisposableSigner>,
     generator: RequestGenerator,
     start: Timestamp,
+    has_streams: bool,
 }
 
 /// Writes the history into the data directories, and returns its entry count. It blocks.
@@ -65,6 +66,7 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
         planned_start: start,
         lifetime: Duration::from_secs(60),
         has_random_ids: false,
+        streams: workload.streams,
     };
     let validator_keys = directory.iter_validators().map(|it| directory.read_validator_key(it));
     let preloader = Preloader {
@@ -73,6 +75,7 @@ pub(super) fn preload_ledgers(directory: &ClusterDirectory, workload: &Workload)
         signers: client_keys.iter().map(DisposableSigner::new).collect(),
         generator: RequestGenerator::new(client_keys, parameters),
         start,
+        has_streams: workload.streams.is_enabled(),
     };
     let paths: Vec<_> =
         directory.iter_validators().map(|it| directory.get_data_directory(it)).collect();
@@ -157,6 +160,11 @@ impl Preloader<'_> {
         let sign_request = |(index, arrival): &(usize, Arrival)| {
             let (mut envelope, payload) = self.generator.generate_content(*index, arrival);
             envelope.payload_digest = Digest::hash_bytes(&payload);
+            if self.has_streams {
+                envelope
+                    .streams
+                    .push(Streams::build_append(arrival.client, arrival.trade_rank.into()));
+            }
             let signature =
                 self.signers[arrival.client as usize].sign(&envelope.get_signing_message());
             Request::assemble(&envelope, &signature, &payload).expect("the sizes are validated")
@@ -210,7 +218,7 @@ fn plan_blocks(workload: &Workload) -> Result<impl Iterator<Item = Vec<(usize, A
             && block_bytes + MAX_REQUEST_BYTES + ENVELOPE_BYTES < MAX_BATCH_BYTES
         {
             let payload_bytes = workload.payload[payload_indexes.sample(&mut rng)].bytes;
-            let arrival = Arrival {
+            let mut arrival = Arrival {
                 offset: ENTRY_INTERVAL.mul_f64(index as f64),
                 client: rng.random_range(0..workload.clients.count as u32),
                 trade_rank: trade_ranks.sample(&mut rng) as u32,
@@ -218,6 +226,12 @@ fn plan_blocks(workload: &Workload) -> Result<impl Iterator<Item = Vec<(usize, A
                 dependency: None,
                 duplicate_delay_ms: None,
             };
+            // Each record then creates another of the streams to which the load appends.
+            if workload.streams.is_enabled() {
+                let member_count = workload.streams.member_count as usize;
+                arrival.client = (index % member_count) as u32;
+                arrival.trade_rank = (index / member_count + 1) as u32;
+            }
             block.push((index, arrival));
             index += 1;
             block_bytes += ENVELOPE_BYTES + payload_bytes as usize;

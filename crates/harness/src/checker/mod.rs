@@ -50,7 +50,14 @@ pub fn check_histories(histories: &[History]) -> anyhow::Result<Verdict> {
     let max_commit_gap_s = progress.check_commit_gaps(&mut log).as_secs_f64();
     let max_resume_time_s = progress.check_resume_times(&mut log).as_secs_f64();
     let flags = flags::check_flags(histories, &committee, &timeline, &mut log);
-    Ok(Verdict { violations: log.into_violations(), max_commit_gap_s, max_resume_time_s, flags })
+    let streams = Some(reference.streams.counts).filter(|counts| *counts != Default::default());
+    Ok(Verdict {
+        violations: log.into_violations(),
+        max_commit_gap_s,
+        max_resume_time_s,
+        flags,
+        streams,
+    })
 }
 
 fn count_preloaded_entries(histories: &[History]) -> u64 {

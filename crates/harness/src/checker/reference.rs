@@ -9,6 +9,7 @@ use kiravale_types::{
     Committee, Digest, Entry, EntryKind, Position, PublicKey, RequestError, RequestId, RequestKey,
     Role, SignatureBatch,
 };
+use kiravale_workload::StreamModel;
 use rayon::prelude::*;
 
 use super::verdict::{ViolationLog, report_violation};
@@ -29,6 +30,7 @@ pub struct ReferenceLedger {
     /// For each client key, one key that stands for all client keys of its member.
     member_keys: HashMap<PublicKey, PublicKey>,
     checksums: Vec<u32>,
+    pub streams: StreamModel,
 }
 
 /// An entry without its bytes.
@@ -61,6 +63,7 @@ impl ReferenceLedger {
             indexes: HashMap::new(),
             member_keys: HashMap::new(),
             checksums: Vec::new(),
+            streams: StreamModel::default(),
         };
         let mut roles: HashMap<_, _> = committee.get_genesis_registry().iter_roles().collect();
         let mut first_keys = HashMap::new();
@@ -81,6 +84,9 @@ impl ReferenceLedger {
         while let Some(block) = blocks.next() {
             for entry in block.with_context(context)?.into_entries() {
                 buffered_bytes += entry.request.as_bytes().len();
+                if entry.request.has_updates() {
+                    reference.replay_updates(&entry, committee, log);
+                }
                 buffer.push(entry);
             }
             if buffered_bytes >= BUFFER_BYTES || blocks.peek().is_none() {
@@ -130,6 +136,22 @@ impl ReferenceLedger {
     pub fn get_checksums(&self, start: Position, entry_count: u64) -> Option<&[u32]> {
         let suffix = self.checksums.get(usize::try_from(start.0).ok()?..)?;
         suffix.get(..usize::try_from(entry_count).ok()?)
+    }
+
+    fn replay_updates(&mut self, entry: &Entry, committee: &Committee, log: &mut ViolationLog) {
+        let Entry { position, request, .. } = entry;
+        let name = committee.get_genesis_registry().find_member_name(&request.get_client());
+        // An entry without a member is a violation of `NoInvalidEntry`.
+        if let Some(member) = name.and_then(|name| committee.find_member_id(name))
+            && let Err(expected) = self.streams.replay_entry(request, *position, member)
+        {
+            let outcome = request.get_stream_outcome();
+            report_violation!(
+                log,
+                StreamOutcome,
+                "position {position} has the outcome {outcome:?}, expected {expected:?}"
+            );
+        }
     }
 
     fn append_entries(
@@ -182,7 +204,7 @@ impl IndexedEntry {
             content_digest,
             leaf_hash: entry.compute_leaf_hash(),
             after: entry.request.get_after(),
-            is_system: entry.request.get_kind().is_system(),
+            is_system: entry.request.get_envelope_kind().is_system(),
             is_preloaded,
         }
     }
@@ -197,7 +219,7 @@ fn find_invalid_entries(
     let (mut signatures, mut signed_positions) = (SignatureBatch::default(), Vec::new());
     for Entry { position, timestamp, request, .. } in entries {
         let (client, kind, expires_at) =
-            (request.get_client(), request.get_kind(), request.get_expires_at());
+            (request.get_client(), request.get_envelope_kind(), request.get_expires_at());
         let is_authorized = match roles.get(&client) {
             Some(Role::Validator(_)) => kind.is_system(),
             Some(Role::Client { .. }) => !kind.is_system(),

@@ -21,6 +21,9 @@ pub struct Verdict {
     pub max_resume_time_s: f64,
     /// One element per episode of divergent responses.
     pub flags: Vec<FlagDelay>,
+    /// The totals of the replayed stream updates, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub streams: Option<kiravale_workload::StreamCounts>,
 }
 
 /// A property that the checker verifies.
@@ -61,6 +64,8 @@ pub enum Promise {
     NoHonestFlag,
     /// Auditors accept only the bytes of the ledger.
     AuditorBytes,
+    /// Each record with updates, and each rejection, has the outcome that the rules give (R6).
+    StreamOutcome,
 }
 
 /// All violations of one promise.

@@ -70,7 +70,7 @@ pub struct RequestSummary {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Outcome {
-    /// The client holds a commit certificate for its content.
+    /// The client holds a certificate for its content: of a record, or of a rejection (R6).
     Certified(Inclusion),
     /// The client holds a commit certificate for other content with its key (R2).
     Conflict(Inclusion),
@@ -266,10 +266,14 @@ impl Purpose {
 impl RequestSummary {
     /// Summarizes `request`. The digest covers the fields of [`Request::has_same_content`].
     pub fn new(request: &Request) -> Self {
+        let updates = request
+            .iter_updates()
+            .flat_map(|it| kiravale_types::encoding::encode(&it.strip_proof()));
         let content_digest = Digest::hash_parts(&[
-            &[request.get_kind() as u8],
+            &[request.get_envelope_kind() as u8],
             &request.get_payload_digest().0,
             request.get_trade_id().as_bytes(),
+            &Vec::from_iter(updates),
         ]);
         Self { key: request.get_key(), content_digest, expires_at: request.get_expires_at() }
     }

@@ -40,6 +40,8 @@ pub struct LoadSetup {
     pub recorder: Recorder,
     /// Whether request ids are UUIDv4, instead of UUIDv7 that increase per client.
     pub has_random_ids: bool,
+    /// The shares of the requests with a stream update.
+    pub streams: kiravale_workload::Streams,
     /// Time 0, if several machines must agree on it. Otherwise it is as soon as possible.
     pub start: Option<Instant>,
 }
@@ -100,6 +102,7 @@ impl LoadGenerator {
             // The SDK stops retrying and queries the outcome when a request expires (R3).
             lifetime: deadline.unwrap_or(workload.duration_s.0 + LIFETIME_MARGIN),
             has_random_ids: setup.has_random_ids,
+            streams: setup.streams,
         };
         let keys: Vec<_> = setup.clients.iter().map(|client| client.key.clone()).collect();
         let arrivals = schedule.arrivals;

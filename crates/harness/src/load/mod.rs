@@ -49,7 +49,15 @@ impl Participant {
 /// Records the SDK's `result` as the outcome of `pending`.
 pub fn record_result(pending: PendingSubmission, result: &Result<CommitCertificate, Error>) {
     match result {
-        Ok(certificate) => pending.finish_certified(certificate),
+        Ok(certificate) => {
+            assert_eq!(certificate.entry.request.get_rejection(), None, "the SDK hid a rejection");
+            pending.finish_certified(certificate)
+        }
+        // The leaf hash covers the outcome, which the checker compares with its model's.
+        Err(Error::StreamRejected(rejection)) => {
+            assert!(rejection.entry.request.get_rejection().is_some(), "the SDK hid a record");
+            pending.finish_certified(rejection)
+        }
         Err(Error::Conflict(original)) => pending.finish_conflict(original),
         Err(
             error @ (Error::Invalid(_)

@@ -1,12 +1,14 @@
-//! Requests that are signed before the run. Only the signature and the payload digest are stored;
-//! the rest of a request is generated again from its index when it is sent.
+//! Requests that are signed before the run. Only the signature, the payload digest and any stream
+//! update are stored; the rest of a request is generated again from its index when it is sent.
 
 use std::time::Duration;
 
+use kiravale_types::stream::EnvelopeUpdate;
 use kiravale_types::{
     Digest, EntryKind, Envelope, PublicKey, Request, RequestId, RequestKey, SecretKey, Signature,
     Timestamp,
 };
+use kiravale_workload::Streams;
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rayon::prelude::*;
@@ -29,6 +31,8 @@ pub struct RequestParameters {
     pub lifetime: Duration,
     /// Whether ids are UUIDv4, instead of UUIDv7 that increase with the index.
     pub has_random_ids: bool,
+    /// The shares of the requests with a stream update.
+    pub streams: Streams,
 }
 
 /// Derives the content of a request from its index.
@@ -41,24 +45,35 @@ pub struct RequestGenerator {
 pub struct SignedRequests {
     generator: RequestGenerator,
     signatures: Vec<(Digest, Signature)>,
+    /// That of each request, or empty if the workload has no streams.
+    updates: Vec<Option<EnvelopeUpdate>>,
 }
 
 impl SignedRequests {
     /// Signs every arrival with the key of its client, on all cores.
     pub fn sign(arrivals: &[Arrival], keys: &[SecretKey], parameters: RequestParameters) -> Self {
         let generator = RequestGenerator::new(keys, parameters);
+        let RequestParameters { ledger_id, seed, streams, .. } = &parameters;
+        let conditional_arrivals = if streams.is_enabled() { arrivals } else { &[] };
+        let updates = conditional_arrivals.par_iter().enumerate().map(|(index, arrival)| {
+            let key = generator.generate_key(index, arrival).0;
+            streams.generate_update(ledger_id, *seed, (index, arrival), &key)
+        });
+        let updates: Vec<_> = updates.collect();
         let signatures = arrivals.par_iter().enumerate().map(|(index, arrival)| {
             let (mut envelope, payload) = generator.generate_content(index, arrival);
             envelope.payload_digest = Digest::hash_bytes(&payload);
+            envelope.streams.extend(updates.get(index).copied().flatten());
             let signature = keys[arrival.client as usize].sign(&envelope.get_signing_message());
             (envelope.payload_digest, signature)
         });
-        Self { signatures: signatures.collect(), generator }
+        Self { signatures: signatures.collect(), generator, updates }
     }
 
     /// Builds the request for `arrival`, which must be element `index` of the signed schedule.
     pub fn build_request(&self, index: usize, arrival: &Arrival) -> Request {
-        let (envelope, payload) = self.generator.generate_content(index, arrival);
+        let (mut envelope, payload) = self.generator.generate_content(index, arrival);
+        envelope.streams.extend(self.updates.get(index).copied().flatten());
         let (payload_digest, signature) = self.signatures[index];
         Request::assemble(&Envelope { payload_digest, ..envelope }, &signature, &payload)
             .expect("the workload's payload sizes are within the limit")
@@ -95,7 +110,7 @@ impl RequestGenerator {
         (RequestKey { client, request_id: RequestId::from(builder.into_uuid()) }, rng)
     }
 
-    /// Returns the envelope, without its payload digest, and the payload.
+    /// Returns the envelope, without its payload digest and streams, and the payload.
     pub fn generate_content(&self, index: usize, arrival: &Arrival) -> (Envelope, Vec<u8>) {
         let RequestParameters { ledger_id, planned_start, lifetime, .. } = self.parameters;
         let (RequestKey { client, request_id }, mut rng) = self.generate_key(index, arrival);
@@ -134,8 +149,14 @@ mod tests {
         let arrivals = &Schedule::generate(&Workload::build_example()).unwrap().arrivals[..300];
         for has_random_ids in [false, true] {
             let (planned_start, lifetime) = (Timestamp(1 << 40), Duration::from_secs(20));
-            let parameters =
-                RequestParameters { ledger_id, seed: 1, planned_start, lifetime, has_random_ids };
+            let parameters = RequestParameters {
+                ledger_id,
+                seed: 1,
+                planned_start,
+                lifetime,
+                has_random_ids,
+                streams: Streams::default(),
+            };
             let signed = SignedRequests::sign(arrivals, &consortium.client_keys, parameters);
             let (mut ids, mut digests) = (Vec::new(), HashSet::new());
             for (index, arrival) in arrivals.iter().enumerate() {

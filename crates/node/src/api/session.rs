@@ -319,8 +319,9 @@ impl Session {
             }
             Decision::RecordedUnauthorized { submitted, position, head } => {
                 let is_submitted = |recorded: &Request| {
-                    recorded.get_signed_envelope() == submitted.get_signed_envelope()
-                        && recorded.get_payload() == submitted.get_payload()
+                    recorded.get_signature() == submitted.get_signature()
+                        && recorded.to_envelope() == submitted.to_envelope()
+                        && submitted.verify_payload().is_ok()
                 };
                 match self.read_certificate(charge, position, head).await {
                     Some(certificate) if is_submitted(&certificate.entry.request) => {

@@ -240,6 +240,8 @@ impl Cluster {
         for counts in self.nodes.iter().filter_map(Node::get_branch_counts) {
             add_branch_counts(&mut totals, counts);
         }
+        let race_count = self.world.invariants.entries.streams.counts.race_count;
+        totals.extend((race_count > 0).then_some(("stream_race_lost", race_count)));
         totals
     }
 

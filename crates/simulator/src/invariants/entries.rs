@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 
 use kiravale_types::governance::RegistryIndex;
-use kiravale_types::{Position, PublicKey, Registry, Request, RequestId, RequestKey};
+use kiravale_types::{MemberId, Position, PublicKey, Registry, Request, RequestId, RequestKey};
+use kiravale_workload::StreamModel;
 
 use super::Violation;
 
@@ -15,6 +16,7 @@ pub(crate) struct EntryLog {
     submitted: HashSet<RequestKey>,
     /// The entries that are not system entries.
     pub(crate) request_count: usize,
+    pub(crate) streams: StreamModel,
 }
 
 /// The signers among which a request id is unique (R2).
@@ -46,14 +48,19 @@ impl EntryLog {
         if let Some(first) = self.positions.insert((owner, key.request_id), position) {
             return Err(Violation::DuplicateEntry { first, second: position });
         }
-        if !request.get_kind().is_system() && !self.submitted.contains(&key) {
+        if !request.get_envelope_kind().is_system() && !self.submitted.contains(&key) {
             return Err(Violation::ForgedEntry(position));
         }
         let predecessor = request.get_predecessor().map(|request_id| (owner, request_id));
         if predecessor.is_some_and(|predecessor| !self.positions.contains_key(&predecessor)) {
             return Err(Violation::ClientOrder(position));
         }
-        self.request_count += usize::from(!request.get_kind().is_system());
+        // The clients belong to members of the genesis file, whose ids are their indexes.
+        if let (true, IdOwner::Member(member)) = (request.has_updates(), owner) {
+            let result = self.streams.replay_entry(request, position, MemberId(member.0 as u16));
+            result.or(Err(Violation::StreamOutcome(position)))?;
+        }
+        self.request_count += usize::from(!request.get_envelope_kind().is_system());
         self.entries.push(request.clone());
         Ok(())
     }

@@ -43,6 +43,8 @@ pub enum Violation {
     ForgedEntry(Position),
     #[error("the entry at position {0} precedes the request that its `after` names")]
     ClientOrder(Position),
+    #[error("the entry at position {0} has another stream outcome than the model")]
+    StreamOutcome(Position),
     #[error("a quorum would answer a linearizable read without the block at height {0}")]
     StaleRead(Height),
     #[error("honest validator {signer} signed both {first} and {second}")]

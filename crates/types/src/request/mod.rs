@@ -224,9 +224,6 @@ impl Request {
     /// Like [`Request::parse`], but accepts a hint, and no stream outcome other than `Pending`.
     pub fn parse_submission(mut bytes: Bytes) -> Result<Self, RequestError> {
         let request = Self::parse_submission_prefix(&mut bytes)?;
-        if request.has_updates() {
-            return Err(RequestError::Version(STREAM_VERSION));
-        }
         check_end(&bytes).map(|()| request)
     }
 

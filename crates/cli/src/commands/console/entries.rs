@@ -6,8 +6,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
-use futures::TryStreamExt;
+use futures::{TryFutureExt, TryStreamExt};
+use kiravale_client::Error;
 use kiravale_types::encoding::format_json;
+use kiravale_types::stream::StreamKey;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
     check_trade_id,
@@ -18,6 +20,8 @@ use super::{Console, ConsoleError};
 use crate::commands::evidence::extract_evidence;
 use crate::commands::governance::describe_governance;
 use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, format_timestamp};
+
+use crate::stream_text::{describe_rejection, describe_streams};
 
 const LATEST_ENTRY_COUNT: u32 = 8;
 const TIMELINE_PAGE_ENTRY_COUNT: usize = 128;
@@ -45,6 +49,8 @@ struct EntryRow {
     height: u64,
     time: String,
     kind: EntryKind,
+    /// The updates of streams, or the rejection.
+    streams: Vec<String>,
     trade_id: String,
     request_id: RequestId,
     client: PublicKey,
@@ -60,6 +66,7 @@ pub(super) fn build_router() -> Router<Arc<Console>> {
     Router::new()
         .route("/api/entries-before/{end}", get(list_entries_before))
         .route("/api/search/trade", get(search_trade))
+        .route("/api/search/stream", get(search_stream))
         .route("/api/search/position", get(search_position))
         .route("/api/search/request", get(search_request))
         .route("/api/entries/{position}/certificate", get(download_certificate))
@@ -111,6 +118,35 @@ async fn search_trade(
     Ok(page)
 }
 
+/// Lists a stream's records, newest first. A page other than the first ends at `start`.
+async fn search_stream(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let client = &console.connection.client;
+    StreamKey::resolve_name(&parameters.text, &client.get_consortium().get_committee())
+        .map_err(|error| (StatusCode::BAD_REQUEST, format!("No entry found: {error}")))?;
+    let stream = console.wait_for_read(client.get_stream(&parameters.text)).await?;
+    let newest = match parameters.start.0.checked_sub(1) {
+        Some(position) => Some(console.read_certificate(position).await?),
+        None => stream.last_record,
+    };
+    let newest = newest.map(|it| it.entry).filter(|it| it.find_stream_state(&stream.id).is_some());
+    let mut entries = Vec::from_iter(newest);
+    while let Some(oldest) = entries.last()
+        && oldest.find_previous_position(&stream.id).is_some()
+        && entries.len() < TIMELINE_PAGE_ENTRY_COUNT
+    {
+        let page = console.wait_for_read(client.read_earlier_records(stream.id, oldest)).await?;
+        entries.extend(page.into_iter().rev().map(|found| found.entry));
+    }
+    entries.truncate(TIMELINE_PAGE_ENTRY_COUNT);
+    let previous = entries.last().and_then(|oldest| oldest.find_previous_position(&stream.id));
+    let mut page = console.build_page(entries).await?;
+    page.next_start = previous.map(Position::next);
+    Ok(page)
+}
+
 async fn search_position(
     State(console): ConsoleState,
     Query(parameters): Query<SearchParameters>,
@@ -144,10 +180,13 @@ async fn search_request(
     let records = match words.next() {
         Some(word) => {
             let key = RequestKey { client: word.parse().map_err(|_| build_error())?, request_id };
-            Vec::from_iter(console.wait_for_read(client.get_outcome(key)).await?.into_certificate())
+            let read = client.get_outcome(key).map_ok(|it| Vec::from_iter(it.into_certificate()));
+            console.wait_for_read(read.or_else(list_rejection)).await?
         }
         None => {
-            let records = console.wait_for_read(client.search_request_id(request_id)).await?;
+            let records = console
+                .wait_for_read(client.search_request_id(request_id).or_else(list_rejection))
+                .await?;
             if records.is_empty() {
                 let message = "No client's record has this id. For a governance or system entry, \
                                add its signer's key after the id.";
@@ -217,14 +256,17 @@ impl Console {
     fn build_row(&self, entry: &Entry) -> EntryRow {
         let envelope = entry.request.to_envelope();
         let text = str::from_utf8(entry.request.get_payload()).ok();
+        let committee = self.connection.get_consortium().get_committee();
         let description = describe_governance(entry).or_else(|| self.describe_evidence(entry));
-        let text = if envelope.kind.is_system() { description.as_deref() } else { text };
+        let description = description.or_else(|| describe_rejection(entry, &committee));
+        let text = if entry.request.get_kind().is_system() { description.as_deref() } else { text };
         let preview = text.map(|text| &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)]);
         EntryRow {
             position: entry.position,
             height: entry.height.0,
             time: format_timestamp(entry.timestamp),
-            kind: envelope.kind,
+            kind: entry.request.get_kind(),
+            streams: describe_streams(entry, &committee),
             member: self.connection.get_consortium().find_member(&envelope.client),
             trade_id: envelope.trade_id,
             request_id: envelope.request_id,
@@ -234,6 +276,13 @@ impl Console {
             payload_preview: preview.map(str::to_owned),
             is_preview_complete: preview == text,
         }
+    }
+}
+
+async fn list_rejection(error: Error) -> Result<Vec<CommitCertificate>, Error> {
+    match error {
+        Error::StreamRejected(rejection) => Ok(vec![*rejection]),
+        error => Err(error),
     }
 }
 

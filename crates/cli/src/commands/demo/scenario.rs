@@ -4,13 +4,14 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kiravale_client::Record;
+use kiravale_client::{Error, Record, StreamUpdate, Writers};
 use kiravale_cluster::{BackgroundLoad, CertifiedRequest, LocalCluster, ModeKind, check_ledgers};
 use kiravale_types::{CommitCertificate, EntryKind, Mode, ValidatorIndex};
 use tokio::time::Instant;
 
 use crate::output::print_line;
 use crate::record::format_kind;
+use crate::stream_text::describe_rejection;
 
 const TRADE_ID: &str = "LC-2027-0042";
 const REQUESTS_PER_SECOND: u32 = 100;
@@ -45,6 +46,9 @@ const PAYMENT: TradeEvent = TradeEvent {
     payload: r#"{"event":"paid","amount":"USD 480000.00","bill_of_lading":"BL-7731"}"#,
 };
 
+const RIVAL_PAYMENT: TradeEvent =
+    TradeEvent { author: "nominated bank", client_index: 3, ..PAYMENT };
+
 struct Scenario<'a> {
     cluster: &'a LocalCluster,
     started_at: Instant,
@@ -55,10 +59,11 @@ pub async fn run_scenario(cluster: &LocalCluster) -> Result<CommitCertificate> {
     let scenario = Scenario { cluster, started_at: Instant::now() };
     scenario.start_cluster().await?;
     let mut certificates = Vec::new();
-    for event in [ISSUANCE, HANDOFF, PAYMENT] {
+    for event in [ISSUANCE, HANDOFF] {
         certificates.push(scenario.record_event(&event).await?);
     }
-    let payment = certificates.last().cloned().expect("there are three events");
+    let [payment, rejection] = scenario.race_for_payment().await?;
+    certificates.extend([payment.clone(), rejection]);
     let requests = scenario.kill_sequencer_under_load().await?;
     certificates.extend(requests.into_iter().map(|request| request.certificate));
     scenario.stop_and_check_ledgers(&certificates).await?;
@@ -80,17 +85,41 @@ impl Scenario<'_> {
         self.print_step(format_args!("Optimistic mode; validator {sequencer} is the sequencer"))
     }
 
+    /// Returns the certificates of the release and of the other bank's rejection.
+    async fn race_for_payment(&self) -> Result<[CommitCertificate; 2]> {
+        self.print_step("Two banks release the same payment at the same time")?;
+        let outcomes =
+            tokio::try_join!(self.record_event(&PAYMENT), self.record_event(&RIVAL_PAYMENT))?;
+        let mut outcomes = <[_; 2]>::from(outcomes);
+        outcomes.sort_by_key(|certificate| certificate.entry.position);
+        let committee = self.cluster.get_consortium().get_committee();
+        let cause = describe_rejection(&outcomes[1].entry, &committee);
+        self.print_step(format_args!(
+            "One is rejected: {}",
+            cause.context("both releases are recorded")?
+        ))?;
+        Ok(outcomes)
+    }
+
     async fn record_event(&self, event: &TradeEvent) -> Result<CommitCertificate> {
         let key = &self.cluster.get_directory().get_client_keys()[event.client_index];
         let client = self.cluster.create_client(key)?;
-        let record = Record::new(event.kind, TRADE_ID, event.payload);
+        let mut record = Record::new(event.kind, TRADE_ID, event.payload);
+        if event.kind == EntryKind::PaymentRelease {
+            let update = StreamUpdate::new(format!("payment/{TRADE_ID}"));
+            record.streams.push(update.with_expected_version(0).with_writers(Writers::Nobody));
+        }
         let submitted_at = Instant::now();
-        let certificate = tokio::time::timeout(STEP_TIMEOUT, client.submit(record))
+        let outcome = tokio::time::timeout(STEP_TIMEOUT, client.submit(record))
             .await
-            .with_context(|| format!("the {} got no certificate", event.author))??;
+            .with_context(|| format!("the {} got no certificate", event.author))?;
+        let certificate = match outcome {
+            Err(Error::StreamRejected(rejection)) => *rejection,
+            outcome => outcome?,
+        };
         self.print_step(format_args!(
             "{TRADE_ID} {:<16} by the {:<15}  position {}, certified in {} ms",
-            format_kind(event.kind),
+            format_kind(certificate.entry.request.get_kind()),
             event.author,
             certificate.entry.position,
             submitted_at.elapsed().as_millis()

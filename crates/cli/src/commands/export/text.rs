@@ -9,8 +9,7 @@ use kiravale_types::{Entry, EntryKind, Height, Position, PublicKey, RequestId};
 
 use crate::record::{format_kind, format_timestamp};
 
-pub const CSV_HEADER: &str =
-    "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64,member\r\n";
+pub const CSV_HEADER: &str = "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64,member,streams\r\n";
 /// A spreadsheet evaluates a cell that starts with one of these. The apostrophe is escaped as well,
 /// so that the escaping is reversible.
 const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
@@ -31,6 +30,8 @@ struct Row<'a> {
     member: String,
     payload: &'a str,
     payload_base64: String,
+    /// `ID:VERSION` for each stream that the entry changes, separated by spaces.
+    streams: String,
 }
 
 pub fn append_json_line(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
@@ -50,6 +51,8 @@ pub fn append_csv_row(entry: &Entry, consortium: &Consortium, output: &mut Vec<u
     append_text_cell(&row.payload_base64, output);
     output.push(b',');
     append_text_cell(&row.member, output);
+    output.push(b',');
+    output.extend_from_slice(row.streams.as_bytes());
     output.extend_from_slice(b"\r\n");
 }
 
@@ -61,7 +64,10 @@ impl<'a> Row<'a> {
         // Without an early exit the loop is vectorized.
         let payload =
             payload.filter(|text| !text.bytes().fold(false, |it, byte| it | is_binary(&byte)));
+        let streams = request.iter_stream_states(entry.position);
+        let streams = Vec::from_iter(streams.map(|(id, state)| format!("{id}:{}", state.version)));
         Self {
+            streams: streams.join(" "),
             position: entry.position,
             height: entry.height,
             timestamp: format_timestamp(entry.timestamp),

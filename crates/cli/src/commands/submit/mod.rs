@@ -14,7 +14,8 @@ use kiravale_types::text_file::read_to_limit;
 use kiravale_types::{EntryKind, RequestId};
 
 use super::connection::ConnectionArguments;
-use crate::record::RecordArguments;
+use super::stream::UpdateArguments;
+use crate::record::{RecordArguments, require_record};
 
 #[derive(clap::Args)]
 #[command(mut_arg("json", |argument| argument.help(
@@ -33,6 +34,8 @@ pub struct Arguments {
     /// with the same id again returns the original position [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
+    #[command(flatten)]
+    updates: UpdateArguments,
     /// With --file, write each row's line, request id and position to this new JSON Lines file
     #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
     results_output: Option<PathBuf>,
@@ -57,9 +60,10 @@ struct PayloadArguments {
     #[arg(long, value_name = "FILE")]
     payload_file: Option<PathBuf>,
     /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
-    /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given
+    /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given.
+    /// stream, expected_version and writers are optional
     #[arg(long, value_name = "FILE", conflicts_with_all = [
-        "kind", "trade_id", "request_id", "certificate_output", "payload_output"
+        "kind", "trade_id", "request_id", "certificate_output", "payload_output", "stream"
     ])]
     file: Option<PathBuf>,
 }
@@ -77,7 +81,10 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     let request_id = arguments.request_id.unwrap_or_else(RequestId::generate);
     let PayloadArguments { payload, payload_file, .. } = &arguments.payload;
     let payload = read_payload(payload.as_deref(), payload_file.as_deref())?;
-    let record = Record::new(kind, trade_id, payload);
+    let record = Record {
+        streams: arguments.updates.build_updates()?,
+        ..Record::new(kind, trade_id, payload)
+    };
     let connection = arguments.connection.open_connection()?;
     let output = arguments.record.open_output()?;
     let submission = connection.client.submit(record.with_request_id(request_id));
@@ -89,6 +96,14 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     })?;
     let certificate = match result {
         Ok(certificate) => certificate,
+        Err(Error::StreamRejected(rejection)) => *rejection,
+        Err(Error::Conflict(original)) if original.entry.request.get_rejection().is_some() => {
+            bail!(
+                "request id {request_id} was rejected at position {} with other content; a new attempt \
+             needs a new id",
+                original.entry.position
+            )
+        }
         Err(Error::Conflict(original)) => bail!(
             "request id {request_id} is already recorded at position {0} with other content; \
              compare it with `kiravale get --position {0}`. If that is the same event, serialized \
@@ -98,12 +113,14 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
         Err(error) => return Err(error).context(format!("request {request_id} failed")),
     };
     let position = certificate.entry.position;
+    let outcome = certificate.entry.request.get_rejection().map_or("committed", |_| "rejected");
     // The record is committed, so its certificate is written even without the member's proof.
     let _ =
         connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await;
     output
         .write_record(&certificate, connection.get_consortium())
-        .with_context(|| format!("request {request_id} is committed at position {position}"))
+        .with_context(|| format!("request {request_id} is {outcome} at position {position}"))?;
+    require_record(&certificate, connection.get_consortium())
 }
 
 /// Returns the value of `--payload`, or the content of `--payload-file`.

@@ -93,6 +93,7 @@ pub(super) async fn drive_share(options: &DriveOptions) -> Result<()> {
         clients,
         recorder: recorder.clone(),
         has_random_ids: parameters.random_request_ids,
+        streams: workload.streams,
         start: Some(start),
     };
     let generator = LoadGenerator::start(&workload, schedule, setup, async || Ok(())).await?;

@@ -50,10 +50,12 @@ impl ResponseEncoder {
                 } else if recorded.get_client() != submitted.get_client() {
                     message.retry_client = Bytes::copy_from_slice(&submitted.get_client().0);
                 }
-                if recorded.has_same_content(&submitted) {
-                    submit_response::Outcome::Committed(message)
-                } else {
+                if !recorded.has_same_content(&submitted) {
                     submit_response::Outcome::Conflict(message)
+                } else if recorded.get_rejection().is_some() {
+                    submit_response::Outcome::StreamRejected(message)
+                } else {
+                    submit_response::Outcome::Committed(message)
                 }
             }
             Outcome::Refused { cause, retry_after, alternatives } => {
@@ -84,8 +86,7 @@ impl ResponseEncoder {
     pub fn encode_range(&mut self, response: &ReadResponse) -> v1::EntryRange {
         let entries =
             response.entries.iter().map(|Entry { height, timestamp, request, .. }| {
-                let is_payload_omitted =
-                    !self.filter.needs_payload(request.get_kind(), &request.get_client());
+                let is_payload_omitted = !self.filter.needs_payload(request);
                 let request = match is_payload_omitted {
                     true => request.as_bytes().slice_ref(request.get_signed_envelope()),
                     false => request.as_bytes().clone(),

@@ -144,6 +144,19 @@ impl Ledger for GrpcService {
         Ok(Response::new(ResponseEncoder::default().encode_timeline(&timeline)))
     }
 
+    async fn get_stream(
+        &self,
+        call: Request<v1::GetStreamRequest>,
+    ) -> Result<Response<v1::Timeline>> {
+        let v1::GetStreamRequest { stream_id, end_position, max_count, recent_head, allow_stale } =
+            call.get_ref();
+        let read = ReadCall { allow_stale: *allow_stale, ..decode_read_call(&call, recent_head)? };
+        let id = kiravale_types::stream::StreamId::try_from(&stream_id[..]);
+        let id = id.map_err(|error| build_argument_status(format!("stream_id: {error}")))?;
+        let page = self.0.get_stream(read, id, end_position.map(Position), *max_count).await?;
+        Ok(Response::new(ResponseEncoder::default().encode_timeline(&page)))
+    }
+
     async fn get_latest_head(
         &self,
         call: Request<v1::GetLatestHeadRequest>,
@@ -238,6 +251,7 @@ impl From<EvidenceRefusal> for Status {
 impl From<ReadError> for Status {
     fn from(error: ReadError) -> Self {
         match error {
+            ReadError::StreamEndTooOld => Self::out_of_range(error.to_string()),
             ReadError::QueryTooLarge | ReadError::TooManyIds(_) => build_argument_status(error),
             ReadError::Revoked(_) => Self::unauthenticated(error.to_string()),
             ReadError::OverBudget => build_retry_status(Code::ResourceExhausted, error),

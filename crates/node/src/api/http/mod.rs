@@ -49,6 +49,7 @@ pub(super) fn build_router(handlers: Arc<Handlers>) -> Router {
         .route("/v1/entries/{position}", get(reads::get_entry))
         .route("/v1/follow", get(reads::follow_ledger))
         .route("/v1/timeline", get(reads::get_timeline))
+        .route("/v1/streams/{stream_id}", get(reads::get_stream))
         .route("/v1/checkpoints/{size}/signature", get(reads::sign_checkpoint))
         .route("/v1/latest-head", get(reads::get_latest_head))
         .route("/v1/evidence", post(submission::submit_evidence))

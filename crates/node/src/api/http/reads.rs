@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::ValidatorStatus;
 use kiravale_proto::PayloadFilter;
 use kiravale_types::receipt::SearchQuery;
+use kiravale_types::stream::{StreamId, StreamOutcome};
 use kiravale_types::{
     CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestId,
     RequestKey, Signature, Timestamp,
@@ -62,6 +63,7 @@ pub(super) struct FollowParameters {
     kinds: Option<Vec<EntryKind>>,
     #[serde(default, deserialize_with = "split_list")]
     clients: Option<Vec<PublicKey>>,
+    stream_writer: Option<kiravale_types::MemberId>,
 }
 
 #[derive(Deserialize)]
@@ -73,6 +75,16 @@ pub(super) struct TimelineParameters {
     #[serde(default)]
     start_position: Position,
     end_position: Option<Position>,
+    #[serde(default)]
+    allow_stale: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct StreamParameters {
+    end_position: Option<Position>,
+    #[serde(default)]
+    max_count: u32,
     #[serde(default)]
     allow_stale: bool,
 }
@@ -110,6 +122,8 @@ enum EntryJson {
 struct SignedEnvelope {
     envelope: Envelope,
     signature: Signature,
+    #[serde(flatten)]
+    outcome: Option<StreamOutcome>,
 }
 
 #[derive(Serialize)]
@@ -136,6 +150,14 @@ pub(super) async fn get_outcome(
     let OutcomeParameters { expires_at_ms, version, allow_stale } = parameters?.0;
     let call = ReadCall { allow_stale, ..call };
     let lookup = handlers.get_outcome(call, key?.0, None, expires_at_ms).await?;
+    if let Some(mut certificate) = lookup.build_certificate()
+        && certificate.entry.request.get_rejection().is_some()
+    {
+        version.convert_certificate(&handlers, call.caller, &mut certificate).await?;
+        let headers = [(RECEIPT_SIGNATURE_HEADER, lookup.receipt.signature.to_string())];
+        let body = Json(json!({ "stream_rejected": certificate }));
+        return Ok((StatusCode::CONFLICT, headers, body).into_response());
+    }
     build_lookup_response(&handlers, call, lookup, version).await
 }
 
@@ -195,6 +217,22 @@ pub(super) async fn get_timeline(
     };
     let query = TimelineQuery { query, start, end, known_positions: Vec::new() };
     let response = handlers.get_timeline(call, query).await?;
+    Ok(build_timeline_response(&handlers, response).await)
+}
+
+pub(super) async fn get_stream(
+    State(handlers): HandlersState,
+    call: ReadCall,
+    id: Result<Path<StreamId>, PathRejection>,
+    parameters: Result<Query<StreamParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    let StreamParameters { end_position, max_count, allow_stale } = parameters?.0;
+    let call = ReadCall { allow_stale, ..call };
+    let response = handlers.get_stream(call, id?.0, end_position, max_count).await?;
+    Ok(build_timeline_response(&handlers, response).await)
+}
+
+async fn build_timeline_response(handlers: &Handlers, response: ReadResponse) -> Response {
     let search = response.get_search().expect("a timeline is a search");
     let entries = response.entries.iter().zip(&search.entries).map(|(entry, served)| ProvenEntry {
         entry: entry.clone(),
@@ -203,11 +241,11 @@ pub(super) async fn get_timeline(
     let timeline = TimelineJson {
         head: response.get_head().cloned(),
         end_position: search.end,
-        members: list_members(&handlers, &response),
+        members: list_members(handlers, &response),
         entries: entries.collect(),
         receipt_signature: response.receipt.signature,
     };
-    Ok(build_large_response(timeline).await)
+    build_large_response(timeline).await
 }
 
 /// A failure before the first range has its status code. A later one is the last line.
@@ -216,10 +254,11 @@ pub(super) async fn follow_ledger(
     call: ReadCall,
     parameters: Result<Query<FollowParameters>, QueryRejection>,
 ) -> Result<Response, HttpError> {
-    let FollowParameters { start_position, kinds, clients } = parameters?.0;
+    let FollowParameters { start_position, kinds, clients, stream_writer } = parameters?.0;
     let filter = PayloadFilter {
         kinds: kinds.unwrap_or_default(),
         clients: clients.map(FromIterator::from_iter),
+        stream_writer,
     };
     let membership = handlers.context.membership.clone();
     let set_number = membership.borrow().committee.get_number();
@@ -318,13 +357,14 @@ impl<S: Sync> FromRequestParts<S> for ReadCall {
 impl RangeJson {
     fn new(handlers: &Handlers, response: ReadResponse, filter: &PayloadFilter) -> Self {
         let apply_filter = |entry: Entry| {
-            if filter.needs_payload(entry.request.get_kind(), &entry.request.get_client()) {
+            if filter.needs_payload(&entry.request) {
                 return EntryJson::Whole(entry);
             }
             let Entry { position, height, timestamp, request } = entry;
             let request = SignedEnvelope {
                 envelope: request.to_envelope(),
                 signature: request.get_signature(),
+                outcome: request.get_stream_outcome(),
             };
             EntryJson::WithoutPayload { position, height, timestamp, request }
         };

@@ -30,6 +30,7 @@ const MAX_BATCH_REQUEST_COUNT: usize = 256;
 pub(super) enum OutcomeJson {
     Committed(CommitCertificate),
     Conflict(CommitCertificate),
+    StreamRejected(CommitCertificate),
     Refused { reason: RefusalReason, retry_after_ms: u64, alternatives: Vec<ValidatorIndex> },
     Rejected { reason: RejectionReason, message: String },
 }
@@ -82,10 +83,12 @@ impl From<Outcome> for OutcomeJson {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Recorded { submitted, certificate } => {
-                if submitted.has_same_content(&certificate.entry.request) {
-                    Self::Committed(certificate)
-                } else {
+                if !submitted.has_same_content(&certificate.entry.request) {
                     Self::Conflict(certificate)
+                } else if certificate.entry.request.get_rejection().is_some() {
+                    Self::StreamRejected(certificate)
+                } else {
+                    Self::Committed(certificate)
                 }
             }
             Outcome::Refused { cause, retry_after, alternatives } => Self::Refused {
@@ -105,7 +108,7 @@ impl IntoResponse for OutcomeJson {
     fn into_response(self) -> Response {
         let status_code = match &self {
             Self::Committed(certificate) => return Json(certificate).into_response(),
-            Self::Conflict(_) => StatusCode::CONFLICT,
+            Self::Conflict(_) | Self::StreamRejected(_) => StatusCode::CONFLICT,
             Self::Refused { reason: RefusalReason::Overloaded, .. } => {
                 StatusCode::TOO_MANY_REQUESTS
             }

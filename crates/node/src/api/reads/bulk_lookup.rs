@@ -45,7 +45,10 @@ impl Handlers {
                 };
                 let certificate = ledger.read_certificate(position, &head)?;
                 let request = certificate.ok_or(io::ErrorKind::NotFound)?.entry.request;
-                fields.push((Some(request.get_expires_at()), request.get_after()));
+                fields.push(match request.get_rejection() {
+                    Some(_) => (None, None),
+                    None => (Some(request.get_expires_at()), request.get_after()),
+                });
                 byte_count += request.as_bytes().len() as u64;
                 if byte_count >= MAX_READ_BYTES {
                     break;

@@ -11,6 +11,7 @@ pub(crate) mod false_history;
 mod freshness;
 mod linearizable;
 mod reply_queue;
+mod stream;
 mod threads;
 mod timeline;
 
@@ -114,6 +115,8 @@ pub(super) enum ReadError {
     OverBudget,
     #[error("trade_id or known_positions is longer than 128")]
     QueryTooLarge,
+    #[error("too many records of the stream follow end_position; pass a later one")]
+    StreamEndTooOld,
     #[error("request_ids has {0} ids, expected at most {MAX_LOOKUP_ID_COUNT}")]
     TooManyIds(usize),
     #[error("the ledger and its trade index hold {indexed_count} entries, expected {entry_count}")]

@@ -196,6 +196,13 @@ impl Ledger for LyingService {
         self.honest.get_timeline(call).await
     }
 
+    async fn get_stream(
+        &self,
+        call: Request<v1::GetStreamRequest>,
+    ) -> Result<Response<v1::Timeline>> {
+        self.honest.get_stream(call).await
+    }
+
     async fn get_latest_head(
         &self,
         call: Request<v1::GetLatestHeadRequest>,

@@ -18,6 +18,7 @@ mod outdated_ledger;
 mod reads;
 mod receipts;
 mod shared_connections;
+mod streams;
 mod submission;
 mod throughput;
 mod timeline;

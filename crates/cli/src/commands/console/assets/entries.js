@@ -3,7 +3,7 @@
 import { formatAddress, pushState, readState, returnToState } from "./address.js";
 import { TransientError, createButton, createElement, downloadFile, fetchJson, formatNumber, getElement, setBanner, setText } from "./page.js";
 
-const PLACEHOLDERS = { trade: "Trade id", request: "Request UUID, and optionally the client key", position: "Position" };
+const PLACEHOLDERS = { trade: "Trade id", stream: "NAME or @MEMBER/NAME", request: "Request UUID, and optionally the client key", position: "Position" };
 const TABLE_PREVIEW_CHARACTERS = 160;
 /** The server's `TIMELINE_PAGE_ENTRY_COUNT`. */
 const PAGE_ENTRY_COUNT = 128;
@@ -140,7 +140,7 @@ function createRow(entry) {
     "",
     createElement("td", "", createButton("quiet", formatNumber(entry.position), () => showEntryAt(entry.position))),
     createElement("td", "muted", entry.time.replace("T", " ").replace("Z", "")),
-    createElement("td", "", createElement("span", entry.kind === "evidence" ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
+    createElement("td", "", createElement("span", ["evidence", "rejection"].includes(entry.kind) ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
     createElement("td", "trade-id", entry.trade_id),
     createElement("td", "", entry.kind === "evidence" && signer ? `reported by ${signer}` : signer),
     createElement("td", "code muted", preview ?? `(${formatNumber(entry.payload_length)} bytes)`),
@@ -156,6 +156,7 @@ function showEntry(entry) {
     ["Kind", entry.kind],
     ["Trade", entry.trade_id],
     [entry.kind === "evidence" ? "Reported by" : "Member", entry.member],
+    ...entry.streams.map((text) => ["Stream", text, "code"]),
     ["Request id", entry.request_id, "code"],
     ["Signer's key", entry.client, "code"],
     ["Payload", `${formatNumber(entry.payload_length)} bytes${entry.is_preview_complete ? "" : ", of which the start is shown"}`],
@@ -166,7 +167,7 @@ function showEntry(entry) {
     .flatMap(([name, value, className]) => [createElement("dt", "", name), createElement("dd", className ?? "", value)]);
   getElement("entry-fields").replaceChildren(...items);
   setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? "(binary)");
-  const files = [["certificate", "json"], ["payload", "bin"], ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
+  const files = [["certificate", "json"], ...(entry.kind === "rejection" ? [] : [["payload", "bin"]]), ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
   const buttons = files.map(([name, extension]) =>
     createButton("", `Download ${name}`, () =>
       downloadFile(`api/entries/${entry.position}/${name}`, `${name}-${entry.position}.${extension}`).then(

@@ -10,7 +10,8 @@ use anyhow::{Result, ensure};
 use kiravale_client::record_file::{
     Import, ImportId, MISSING_ID_MESSAGE, RecordReader, Row, RowError,
 };
-use kiravale_types::RequestId;
+use kiravale_types::stream::StreamUpdate;
+use kiravale_types::{Committee, RequestId};
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
 const MISSING_ID_ADVICE: &str = "give every row one, or pass --import-id NAME with a name that only \
@@ -36,6 +37,7 @@ pub struct Input {
 pub struct CheckedFile {
     pub payload_bytes: u64,
     pub max_payload_bytes: usize,
+    pub has_streams: bool,
     pub rows: Vec<RowId>,
     pub import: Option<Import>,
     hasher: RandomState,
@@ -73,17 +75,18 @@ pub fn read_rows(input: &Input) -> Result<impl Iterator<Item = Result<Row, RowEr
 }
 
 /// Fails unless there are rows, and all are valid.
-pub fn check_rows(file: &Input) -> Result<CheckedFile> {
+pub fn check_rows(file: &Input, committee: &Committee) -> Result<CheckedFile> {
     let import = file.import_id.clone().map(Import::new);
     let mut checked = CheckedFile { import, ..CheckedFile::default() };
     let mut errors = RowErrors::default();
     for row in read_rows(file)? {
-        match row {
+        match row.and_then(|row| check_streams(row, committee)) {
             Ok(row) => {
                 let row_hash = checked.hash_row(&row);
                 checked.import.iter_mut().for_each(|import| import.add_row(&row));
                 let Row { line_number, record, has_derived_id, .. } = row;
                 checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
+                checked.has_streams |= !record.streams.is_empty();
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.rows.push(RowId {
                     line_number,
@@ -100,6 +103,13 @@ pub fn check_rows(file: &Input) -> Result<CheckedFile> {
     Ok(checked)
 }
 
+fn check_streams(row: Row, committee: &Committee) -> Result<Row, RowError> {
+    match StreamUpdate::check_all(&row.record.streams, committee) {
+        Ok(()) => Ok(row),
+        Err(error) => Err(RowError { line_number: row.line_number, message: error.to_string() }),
+    }
+}
+
 impl CheckedFile {
     /// Returns a hash of all that is submitted for `row`, by which a later pass detects a change.
     pub fn hash_row(&self, Row { record, .. }: &Row) -> u64 {
@@ -108,6 +118,7 @@ impl CheckedFile {
             record.kind as u8,
             &record.trade_id,
             &record.payload,
+            &record.streams,
         ))
     }
 }

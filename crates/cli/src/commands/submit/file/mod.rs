@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{ImportId, Row, RowError};
-use kiravale_client::{Client, Error, Record};
+use kiravale_client::{Client, Consortium, Error, Record, StreamUpdate};
 use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
@@ -28,8 +28,10 @@ use self::row_states::RowStates;
 use self::scheduler::{Assignment, Scheduler};
 use self::signer::RunSigner;
 use crate::commands::connection::Connection;
+use crate::commands::stream::StreamRejected;
 use crate::output::{OutputFile, create_progress_bar, print_json, print_line};
 use crate::signals::StopSignals;
+use crate::stream_text::describe_rejection;
 
 /// Each client submits to another validator, whose lane and uplink limit its rate.
 const MAX_CLIENT_COUNT: usize = 32;
@@ -48,6 +50,9 @@ struct Summary {
     /// Rows whose recorded request this run has signed.
     new_count: u64,
     existing_count: u64,
+    /// With streams: the rejected rows, and the rows that follow one in its trade or stream.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejected_count: Option<u64>,
 }
 
 /// One line of `--results-output`.
@@ -55,8 +60,14 @@ struct Summary {
 struct RowResult {
     line: u64,
     request_id: RequestId,
-    position: Position,
+    /// That of the record, which a rejected row lacks.
+    position: Option<Position>,
     is_new: bool,
+    /// Why the row is not recorded.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejection: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rejection_position: Option<Position>,
 }
 
 struct RowJob {
@@ -81,21 +92,28 @@ pub async fn submit_file(
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
     let file =
         open_seekable_file(path, import_id).with_context(|| format!("cannot read {path:?}"))?;
-    let checked = check_rows(&file).with_context(|| format!("{path:?} was not submitted"))?;
+    let checked = check_rows(&file, &connection.get_consortium().get_committee())
+        .with_context(|| format!("{path:?} was not submitted"))?;
     let row_count = checked.rows.len() as u64;
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
     let signer = Arc::new(RunSigner::new(&connection.key));
     let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
     let states = RowStates::open_import(connection, &client, &signer, &checked).await?;
-    let mut summary = Summary { row_count, ..Summary::default() };
+    let (rejected_count, mut rejections) = (checked.has_streams.then_some(0), RowErrors::default());
+    let mut summary = Summary { row_count, rejected_count, ..Summary::default() };
     let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);
     let result = submit_rows(&file, connection, &client, &signer, &checked, &states, |outcome| {
         match outcome {
             Ok(result) => {
-                certified_count += 1;
-                summary.new_count += u64::from(result.is_new);
-                summary.existing_count += u64::from(!result.is_new);
+                if let Some(message) = result.rejection.clone() {
+                    *summary.rejected_count.get_or_insert(0) += 1;
+                    rejections.push_error(&RowError { line_number: result.line, message });
+                } else {
+                    certified_count += 1;
+                    summary.new_count += u64::from(result.is_new);
+                    summary.existing_count += u64::from(!result.is_new);
+                }
                 if let Some(results) = &mut results {
                     serde_json::to_writer(&mut *results, &result)?;
                     results.write_all(b"\n")?;
@@ -121,12 +139,14 @@ pub async fn submit_file(
         results.into_inner().map_err(io::IntoInnerError::into_error)?.finish()?;
     }
     if is_json {
-        return print_json(&summary);
+        print_json(&summary)?;
+    } else {
+        print_line(format_args!(
+            "{certified_count} rows certified: {} new, {} already recorded",
+            summary.new_count, summary.existing_count
+        ))?;
     }
-    print_line(format_args!(
-        "{row_count} rows certified: {} new, {} already recorded",
-        summary.new_count, summary.existing_count
-    ))
+    rejections.into_result().context(StreamRejected)
 }
 
 /// Passes each row's result, or its conflict, to `handle_outcome`. Any other failure ends the run.
@@ -144,7 +164,7 @@ async fn submit_rows(
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = client.clone_with_home(home)?;
-        tokio::spawn(run_client(client, rows, outcome_sender.clone()));
+        tokio::spawn(run_client(client, rows, outcome_sender.clone(), checked.has_streams));
         row_senders.push(row_sender);
     }
     let window_bytes = row_senders.len().min(2)
@@ -180,12 +200,33 @@ async fn submit_rows(
         let outcome = connection.limit_wait(outcomes.recv()).await?;
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
+        let unrecorded = RowResult {
+            line: line_number,
+            request_id: checked.rows[index].request_id,
+            position: None,
+            is_new: false,
+            rejection: None,
+            rejection_position: None,
+        };
         handle_outcome(match outcome {
             Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
-                line: line_number,
                 request_id: entry.request.get_key().request_id,
-                position: entry.position,
+                position: Some(entry.position),
                 is_new: signer.take_signature(&entry.request.get_signature()),
+                ..unrecorded
+            }),
+            Err(Error::StreamRejected(certificate)) => Ok(RowResult {
+                rejection: describe_rejection(
+                    &certificate.entry,
+                    &client.get_consortium().get_committee(),
+                ),
+                rejection_position: Some(certificate.entry.position),
+                ..unrecorded
+            }),
+            // Any other cause than a rejection or a conflict ends the run with its own outcome.
+            Err(Error::PredecessorFailed) if checked.has_streams => Ok(RowResult {
+                rejection: Some("an earlier row of its trade or stream is not recorded".into()),
+                ..unrecorded
             }),
             Err(error @ Error::Conflict(_)) => {
                 Err(RowError { line_number, message: error.to_string() })
@@ -203,7 +244,8 @@ async fn submit_rows(
 fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<ValidatorIndex>> {
     let client_count = (checked.rows.len() as u64 / MIN_ROWS_PER_CLIENT)
         .max(checked.payload_bytes / MIN_PAYLOAD_BYTES_PER_CLIENT);
-    if client_count <= 1 {
+    // The rows of one stream keep their order only within one client.
+    if client_count <= 1 || checked.has_streams {
         return vec![connection.validator];
     }
     let homes = connection.shuffle_validators();
@@ -212,11 +254,12 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
     homes.into_iter().cycle().take(client_count).map(Some).collect()
 }
 
-/// It ends at the first failure other than a conflict, so that no later row of that trade commits.
+/// It ends at the first failure other than a conflict or a rejection, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
     mut rows: mpsc::UnboundedReceiver<RowJob>,
     outcomes: mpsc::UnboundedSender<Outcome>,
+    has_streams: bool,
 ) {
     let mut submissions = FuturesUnordered::new();
     loop {
@@ -228,7 +271,7 @@ async fn run_client(
                         let text_record = ignores_line_ends.then(|| record.clone());
         match client.start_row_submission(record, is_recorded).await {
                             Ok(submission) => {
-                                let submission = submission.map(|it| ignore_line_ends(it, text_record));
+                                let submission = submission.map(|it| ignore_line_ends(it, text_record, client.get_consortium()));
                                 submissions.push(submission.map(move |it| (index, assignment, it)));
                                 continue;
                             }
@@ -243,8 +286,12 @@ async fn run_client(
                     }
                     else => return,
                 };
-        let is_recorded = matches!(outcome.2, Ok(_) | Err(Error::Conflict(_)));
-        if outcomes.send(outcome).is_err() || !is_recorded {
+        let is_final = match outcome.2 {
+            Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)) => true,
+            Err(Error::PredecessorFailed) => has_streams,
+            Err(_) => false,
+        };
+        if outcomes.send(outcome).is_err() || !is_final {
             return;
         }
     }
@@ -254,9 +301,16 @@ async fn run_client(
 fn ignore_line_ends(
     outcome: Result<CommitCertificate, Error>,
     record: Option<Record>,
+    consortium: &Consortium,
 ) -> Result<CommitCertificate, Error> {
     let is_same_row = |request: &Request, record: &Record| {
         (request.get_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
+            && StreamUpdate::resolve_all(
+                &record.streams,
+                &consortium.get_committee(),
+                &request.get_key(),
+            )
+            .is_ok_and(|updates| request.iter_updates().eq(updates))
             && normalize_line_ends(request.get_payload()) == normalize_line_ends(&record.payload)
     };
     match (outcome, record) {

@@ -1,0 +1,101 @@
+"""Records with conditions."""
+
+import itertools
+import pickle
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from devnet import REPOSITORY, Devnet
+from kiravale import (
+    Entry,
+    EntryKind,
+    Evidence,
+    FormatError,
+    Record,
+    StreamRejectedError,
+    StreamUpdate,
+    VerificationError,
+    read_json_file,
+)
+from kiravale.encoding import decode_binary, encode_binary
+
+
+def build_record(*updates: StreamUpdate) -> Record:
+    return Record(EntryKind.PAYMENT_RELEASE, "LC-streams", b"paid", streams=updates)
+
+
+def test_the_loser_of_a_race_holds_a_rejection_that_names_the_winner(devnet: Devnet) -> None:
+    record, consortium = (
+        build_record(StreamUpdate("payment", 0, "nobody")),
+        devnet.read_consortium(),
+    )
+    with devnet.open_client("client-1") as winner, devnet.open_client("client-2") as loser:
+        position = winner.submit(record).entry.position
+        with pytest.raises(StreamRejectedError) as raised:
+            loser.submit(record)
+        error = pickle.loads(pickle.dumps(raised.value))
+        with pytest.raises(StreamRejectedError):
+            loser.get_outcome(record.request_id)
+        (entry,) = loser.read_range(error.certificate.entry.position, 1).entries
+    consortium.verify_certificate(error.certificate)
+    assert error.rejection.last_position == position
+    assert consortium.format_member(error.rejection.last_writer) == "member-1"
+    assert (entry.request.envelope.kind, entry.request.payload) == (EntryKind.REJECTION, b"")
+
+
+def test_pipelined_updates_have_a_proof(devnet: Devnet) -> None:
+    name, writers = "@member-0/LC-1", ("member-0", "member-3")
+    with devnet.open_client() as client:
+        assert client.get_stream(name).version == 0
+        records = [build_record(StreamUpdate(name, version, writers)) for version in range(300)]
+        certificates = client.submit_many(records)
+        status, proof = client.get_stream(name), client.prove_stream(name)
+    assert (status.version, status.writers) == (300, writers)
+    assert [it.entry for it in proof.entries] == [it.entry for it in certificates]
+    assert proof.verify(devnet.read_consortium()).stream_id == status.stream_id
+    with pytest.raises(VerificationError):
+        replace(proof, entries=proof.entries[:1]).verify(devnet.read_consortium())
+
+
+@pytest.mark.parametrize(
+    ("fields", "error_type", "message"),
+    [
+        (("@nobody/a",), FormatError, "@MEMBER/NAME"),
+        (("a ",), FormatError, "space"),
+        (("a", -1), FormatError, "expected_version"),
+        (("a", 0, ["member-9"]), FormatError, "member-9"),
+        (("a", 0, []), FormatError, "1 to 16"),
+        (("a", 0, "member-1"), TypeError, "writers"),
+    ],
+)
+def test_an_invalid_update_is_refused(
+    devnet: Devnet, fields: Any, error_type: type[Exception], message: str
+) -> None:
+    with devnet.open_client() as client, pytest.raises(error_type, match=message):
+        client.submit(build_record(StreamUpdate(*fields)))
+
+
+def test_evidence_with_an_outcome_survives_its_binary_form() -> None:
+    path = REPOSITORY / "test-vectors/valid/stream-evidence-omitted-record.json"
+    evidence = read_json_file(Evidence, path)
+    assert decode_binary(Evidence, encode_binary(evidence)) == evidence
+
+
+def test_a_subscription_selects_the_streams_of_a_member(devnet: Devnet) -> None:
+    holders = ["member-0", "member-1", "member-2", "member-0", "member-3"]
+    entries = []
+    for holder, next_holder in itertools.pairwise(holders):
+        with devnet.open_client(holder.replace("member", "client")) as client:
+            entries.append(
+                client.submit(build_record(StreamUpdate("title", None, [next_holder]))).entry
+            )
+            end = client.submit(build_record()).entry.position
+    received: list[Entry] = []
+    with devnet.open_client() as client:
+        for update in client.subscribe(entries[0].position, stream_writer="member-2", timeout_s=30):
+            received += update.entries
+            if update.next_position > end:
+                break
+    assert received == entries[1:3]

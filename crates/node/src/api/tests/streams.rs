@@ -1,0 +1,165 @@
+//! Streams through the SDK (R6).
+
+use futures::future::{join_all, try_join_all};
+use kiravale_client::{Client, Error, Record, StreamUpdate, Writers};
+use kiravale_types::encoding::{format_json, parse_strict_json};
+use kiravale_types::stream::{StreamCondition, StreamProof};
+use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position};
+
+use super::cluster::{Cluster, wait_for};
+use super::receipts::create_auditor;
+use crate::api::FalseHistorySettings;
+
+fn build_record(versions: &[(&str, u64)]) -> Record {
+    let updates =
+        versions.iter().map(|&(name, it)| StreamUpdate::new(name).with_expected_version(it));
+    updates.fold(Record::new(EntryKind::PaymentRelease, "LC-1", "paid"), Record::with_stream)
+}
+
+async fn submit_all(client: &Client, records: &[Record]) -> Vec<Result<CommitCertificate, Error>> {
+    wait_for(join_all(records.iter().map(|record| client.submit(record.clone())))).await
+}
+
+fn get_rejection(result: Result<impl std::fmt::Debug, Error>) -> CommitCertificate {
+    match result {
+        Err(Error::StreamRejected(certificate)) => *certificate,
+        result => panic!("expected a rejection, got {result:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_race_has_one_winner_and_no_retry_or_look_up_changes_an_outcome() {
+    let cluster = Cluster::start_sized(4, 8).await;
+    let clients = [0, 1, 2, 3].map(|index| cluster.create_client(index));
+    let record = build_record(&[("payment", 0)]);
+    let outcomes = wait_for(join_all(clients.iter().map(|it| it.submit(record.clone())))).await;
+    let winner_index = outcomes.iter().position(Result::is_ok).unwrap();
+    let winner = outcomes[winner_index].clone().unwrap().entry;
+    for (index, outcome) in outcomes.into_iter().enumerate().filter(|it| it.0 != winner_index) {
+        let certificate = get_rejection(outcome);
+        certificate.verify(&cluster.fixture.committee).unwrap();
+        let (entry, other_key) = (certificate.entry, cluster.create_client(index + 4));
+        let rejection = entry.request.get_rejection().unwrap();
+        assert_eq!(
+            (rejection.reason, rejection.last_position, rejection.last_writer),
+            (StreamCondition::Version, Some(winner.position), Some(MemberId(winner_index as u16)))
+        );
+        for client in [&clients[index], &other_key] {
+            assert_eq!(get_rejection(wait_for(client.submit(record.clone())).await).entry, entry);
+            let lookup = wait_for(client.get_outcome(entry.request.get_key())).await;
+            assert_eq!(get_rejection(lookup).entry, entry);
+            assert_eq!(
+                get_rejection(wait_for(client.find_request(record.request_id)).await).entry,
+                entry
+            );
+        }
+        let changed = build_record(&[("payment", 1)]).with_request_id(record.request_id);
+        assert!(matches!(wait_for(other_key.submit(changed)).await, Err(Error::Conflict(_))));
+    }
+    let retry = wait_for(cluster.create_client(winner_index + 4).submit(record.clone())).await;
+    assert_eq!((retry.unwrap().entry, cluster.get_entry_count()), (winner.clone(), 4));
+    let auditor = create_auditor(&cluster).0;
+    let timeline = wait_for(auditor.get_timeline("LC-1")).await.unwrap().entries;
+    for records in [timeline, wait_for(auditor.find_request(record.request_id)).await.unwrap()] {
+        assert_eq!(Vec::from_iter(records.iter().map(|it| &it.entry)), [&winner]);
+    }
+}
+
+#[tokio::test]
+async fn pipelined_updates_keep_their_order_across_streams_and_a_second_client() {
+    let cluster = Cluster::start().await;
+    let records = Vec::from_iter((0..200).flat_map(|version| match version % 50 {
+        49 => vec![build_record(&[("first", version), ("second", version)])],
+        _ => vec![build_record(&[("first", version)]), build_record(&[("second", version)])],
+    }));
+    // The second client repeats what the first has recorded, as after a restart.
+    for records in [&records[..150], &records[100..]] {
+        let outcomes = submit_all(&cluster.create_client(0), records).await;
+        outcomes.into_iter().for_each(|outcome| drop(outcome.unwrap()));
+    }
+    for name in ["first", "second"] {
+        let (status, proof) = wait_for(cluster.create_client(1).prove_stream(name)).await.unwrap();
+        assert_eq!((status.version, proof.entries.len()), (200, 200));
+        assert_eq!(status.writers, Some(Writers::from_names(["member-0"])));
+        proof.verify(&cluster.fixture.committee).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_pipelined_update_never_applies_to_the_version_of_a_rival() {
+    let cluster = Cluster::start().await;
+    let creation = StreamUpdate::new("title").with_writers(Writers::Anyone);
+    wait_for(cluster.create_client(1).submit(build_record(&[]).with_stream(creation)))
+        .await
+        .unwrap();
+    let client = cluster.create_client(0);
+    let versions: [&[_]; 5] = [
+        &[("other", 0)],
+        &[("title", 0)],
+        &[("title", 0)],
+        &[("title", 1)],
+        &[("other", 1), ("title", 2)],
+    ];
+    let outcomes = submit_all(&client, &versions.map(build_record)).await;
+    assert!(
+        matches!(
+            outcomes[..],
+            [
+                Ok(_),
+                Err(Error::StreamRejected(_)),
+                Err(Error::StreamRejected(_)),
+                Err(Error::PredecessorFailed),
+                Err(Error::PredecessorFailed)
+            ]
+        ),
+        "{outcomes:?}"
+    );
+    assert_eq!(wait_for(client.get_stream("title")).await.unwrap().version, 1);
+    wait_for(client.submit(build_record(&[("title", 1)]))).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_edit_of_a_proof_hides_a_version() {
+    let cluster = Cluster::start().await;
+    let (client, committee) = (cluster.create_client(0), &cluster.fixture.committee);
+    let (_, empty_proof) = wait_for(client.prove_stream("title")).await.unwrap();
+    assert_eq!(empty_proof.verify(committee).unwrap().state, None);
+    wait_for(try_join_all((0..3).map(|it| client.submit(build_record(&[("title", it)])))))
+        .await
+        .unwrap();
+    let (_, absence) = wait_for(client.prove_stream("other")).await.unwrap();
+    assert_eq!(absence.verify(committee).unwrap().state, None);
+    let text = format_json(&wait_for(client.prove_stream("title")).await.unwrap().1);
+    let proof: StreamProof = parse_strict_json(&text).unwrap();
+    assert_eq!(proof.verify(committee).unwrap().state.unwrap().version.0, 3);
+    let edits: [&dyn Fn(&mut StreamProof); 9] = [
+        &|it| drop(it.entries.pop()),
+        &|it| drop(it.entries.remove(1)),
+        &|it| it.entries.clear(),
+        &|it| it.entries.swap(0, 1),
+        &|it| drop(it.receipts.pop()),
+        &|it| it.receipts[1] = it.receipts[0].clone(),
+        &|it| it.name = "other".into(),
+        &|it| *it = StreamProof { name: "title".into(), ..absence.clone() },
+        &|it| *it = StreamProof { head: it.head.clone(), ..empty_proof.clone() },
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut edited = proof.clone();
+        edit(&mut edited);
+        assert!(edited.verify(committee).is_err(), "edit {index} verifies");
+    }
+}
+
+#[tokio::test]
+async fn an_omitted_version_is_returned_and_becomes_evidence() {
+    let cluster = Cluster::start().await;
+    wait_for(cluster.create_client(1).submit(build_record(&[("title", 0)]))).await.unwrap();
+    let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
+    cluster.validators[0].api.set_false_history(Some(settings));
+    let (auditor, archive) = create_auditor(&cluster);
+    let (status, proof) = wait_for(auditor.prove_stream("title")).await.unwrap();
+    assert_eq!(status.version, 1);
+    proof.verify(&cluster.fixture.committee).unwrap();
+    let evidence = archive.evidence.lock().remove(0);
+    assert_eq!(evidence.verify(&cluster.fixture.committee).unwrap().name, "member-0");
+}
