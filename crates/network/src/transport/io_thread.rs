@@ -10,8 +10,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// A busy thread wakes at most once per interval. A longer one adds latency and saves little CPU.
-const WAKEUP_INTERVAL: Duration = Duration::from_micros(500);
+/// A busy thread wakes at most once per interval, which adds about one interval to each hop. More
+/// peers spread their packets over more instants, so the interval grows with them (`journal/event-loop.md`).
+const WAKEUP_INTERVAL_PER_VALIDATOR: Duration = Duration::from_micros(32);
+const MIN_WAKEUP_INTERVAL: Duration = Duration::from_micros(500);
+const MAX_WAKEUP_INTERVAL: Duration = Duration::from_millis(3);
 /// The wake-ups that may follow one another sooner. A single request and its reply stay below it,
 /// so a lightly loaded validator gets no added latency.
 const WAKEUP_BURST_COUNT: u32 = 8;
@@ -22,15 +25,18 @@ pub(super) struct IoThread(Option<Runtime>);
 
 /// A token bucket of wake-ups.
 struct WakeupLimit {
+    interval: Duration,
     /// When the bucket is full again.
     refilled_at: Instant,
 }
 
 impl IoThread {
     /// Waits while the operating system refuses the file descriptors of the thread.
-    pub(super) async fn start() -> Self {
+    pub(super) async fn start(validator_count: usize) -> Self {
+        let interval = (validator_count as u32 * WAKEUP_INTERVAL_PER_VALIDATOR)
+            .clamp(MIN_WAKEUP_INTERVAL, MAX_WAKEUP_INTERVAL);
         loop {
-            match Self::build_runtime() {
+            match Self::build_runtime(interval) {
                 Ok(runtime) => return Self(Some(runtime)),
                 Err(error) => tracing::warn!(%error, "cannot start the transport thread; retrying"),
             }
@@ -38,8 +44,8 @@ impl IoThread {
         }
     }
 
-    fn build_runtime() -> std::io::Result<Runtime> {
-        let limit = Mutex::new(WakeupLimit { refilled_at: Instant::now() });
+    fn build_runtime(interval: Duration) -> std::io::Result<Runtime> {
+        let limit = Mutex::new(WakeupLimit { interval, refilled_at: Instant::now() });
         // The current-thread scheduler would make one system call per task that another thread
         // wakes. This one makes a call only when its worker is parked.
         Builder::new_multi_thread()
@@ -67,8 +73,8 @@ impl Drop for IoThread {
 impl WakeupLimit {
     /// Returns how long to sleep before waiting for events.
     fn handle_park(&mut self, now: Instant) -> Duration {
-        self.refilled_at = self.refilled_at.max(now) + WAKEUP_INTERVAL;
-        (self.refilled_at - now).saturating_sub(WAKEUP_BURST_COUNT * WAKEUP_INTERVAL)
+        self.refilled_at = self.refilled_at.max(now) + self.interval;
+        (self.refilled_at - now).saturating_sub(WAKEUP_BURST_COUNT * self.interval)
     }
 }
 
@@ -79,7 +85,7 @@ mod tests {
     #[test]
     fn thread_sleeps_only_while_it_is_busy() {
         let mut now = Instant::now();
-        let mut limit = WakeupLimit { refilled_at: now };
+        let mut limit = WakeupLimit { interval: MIN_WAKEUP_INTERVAL, refilled_at: now };
         let mut run_cycle = |duration_us| {
             now += Duration::from_micros(duration_us);
             let delay = limit.handle_park(now);

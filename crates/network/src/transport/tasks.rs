@@ -26,7 +26,7 @@ impl Transport {
     /// If `handler` panics.
     pub async fn run<H: FrameHandler>(self, handler: H) {
         let listeners = self.0.listeners.acquire_receiver().await;
-        let io_thread = IoThread::start().await;
+        let io_thread = IoThread::start(self.get_table().committee.get_size()).await;
         let (io_runtime, handler) = (io_thread.get_handle(), Arc::new(handler));
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_keepalive_timer(self.clone()), io_runtime);
