@@ -114,6 +114,7 @@ fn rotate_keys(set: &TestConsortium, indexes: &[usize]) -> (TestConsortium, Vec<
             name: member.name.clone(),
             key: member.validator.public_key,
             address: None,
+            is_approved: true,
         }
     };
     let pending = indexes.iter().map(describe_key).collect();
@@ -179,7 +180,8 @@ async fn received_frames_of_a_retired_key_are_discarded_and_it_cannot_reconnect(
 
     // An outdated list of pending keys does not restore it.
     let (name, key) = (next_set.committee.get_validators()[0].name.clone(), cluster.get_key(FIRST));
-    let pending = PendingValidator { name, key: key.get_public_key(), address: None };
+    let pending =
+        PendingValidator { name, key: key.get_public_key(), address: None, is_approved: true };
     second.transport.update_pending_validators(vec![pending], None);
     let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), 0);
     assert!(cluster.dial_second(key, &hello).await.is_err());
@@ -241,8 +243,12 @@ async fn every_validator_dials_a_candidate_which_speaks_for_no_member() {
     let validators = start_validators(&cluster).await;
     let (key, listener) = (SecretKey::generate(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (public_key, address) = (key.get_public_key(), listener.local_addr().unwrap().to_string());
-    let pending =
-        vec![PendingValidator { name: "new".into(), key: public_key, address: Some(address) }];
+    let pending = vec![PendingValidator {
+        name: "new".into(),
+        key: public_key,
+        address: Some(address),
+        is_approved: true,
+    }];
     let candidate =
         Validator::start(Membership { key, ..build_membership(&cluster.consortium, 0) }, listener);
     for validator in validators.iter().chain([&candidate]) {
@@ -333,4 +339,22 @@ async fn validator_in_standby_receives_only_bulk_frames_and_its_peers_learn_of_t
     validators[0].transport.broadcast(Channel::Lane, "batch".into());
     validators[1].wait_for_event(Event::Frame(voter, Channel::Lane, "batch".into())).await;
     assert_eq!(validators[1].list_frames(voter.key), ["range", "batch"]);
+}
+
+#[tokio::test]
+async fn proposed_key_connects_and_its_frames_wait_for_its_approval() {
+    let cluster = Cluster::new(4);
+    let validators = start_validators(&cluster).await;
+    let (next_set, approved) = rotate_keys(&cluster.consortium, &[0]);
+    let proposed = vec![PendingValidator { is_approved: false, ..approved[0].clone() }];
+    let (rotating, peer) = (&validators[0].transport, &validators[1]);
+    validators.iter().for_each(|it| it.transport.update_pending_validators(proposed.clone(), None));
+    rotating.update_pending_validators(proposed, Some(next_set.validator_keys[0].clone()));
+    wait_until(|| validators.iter().all(|it| it.transport.count_missing_connections() == 0)).await;
+    rotating.update_membership(build_membership(&next_set, 0));
+    rotating.send(SECOND, Channel::Lane, "batch".into());
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    assert!(peer.list_frames(approved[0].key).is_empty());
+    peer.transport.update_pending_validators(approved.clone(), None);
+    wait_until(|| peer.list_frames(approved[0].key) == ["batch"]).await;
 }

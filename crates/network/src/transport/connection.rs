@@ -38,6 +38,8 @@ use crate::uplink::{PacedStream, TrafficClass};
 
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A validator may lack a proposed key for days, and each attempt costs it a handshake.
+const MAX_REFUSED_KEY_DELAY: Duration = Duration::from_secs(5);
 /// Each new connection makes the handler resend, so a peer gets at most one per interval.
 pub(super) const MIN_ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
 /// A healthy connection is silent for at most two of these.
@@ -158,7 +160,12 @@ impl<H: FrameHandler> Link<H> {
         let mut dialer = Dialer::default();
         while !self.peer.role.borrow().is_closed {
             let start_time = Instant::now();
-            match self.open_connection(&mut dialer).await {
+            let mut roles = self.peer.role.subscribe();
+            let is_pending = !roles.borrow().is_current();
+            let result = self.open_connection(&mut dialer).await;
+            let is_refused =
+                result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::InvalidData);
+            match result {
                 Ok(stream) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream).await;
@@ -169,7 +176,7 @@ impl<H: FrameHandler> Link<H> {
                 // A wrong key, ledger or version needs an operator. A stopped peer is normal, and so
                 // is one that has not learned of a pending key yet.
                 Err(error)
-                    if error.kind() == io::ErrorKind::InvalidData
+                    if is_refused
                         && !has_logged_refusal
                         && self.peer.find_recipient(channel).is_some() =>
                 {
@@ -178,8 +185,12 @@ impl<H: FrameHandler> Link<H> {
                 }
                 Err(error) => tracing::trace!(%peer, ?channel, address, %error, "dial failed"),
             }
-            sleep(delay).await;
-            delay = (delay * 2).min(MAX_RECONNECT_DELAY);
+            let max_delay =
+                if is_pending && is_refused { MAX_REFUSED_KEY_DELAY } else { MAX_RECONNECT_DELAY };
+            delay = match timeout(delay.min(max_delay), roles.changed()).await {
+                Ok(_) => MIN_RECONNECT_DELAY,
+                Err(_) => (delay * 2).min(max_delay),
+            };
         }
     }
 

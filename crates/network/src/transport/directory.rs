@@ -30,13 +30,15 @@ pub struct Membership {
     pub is_voter: bool,
 }
 
-/// A key that a quorum has approved and no set has had: a candidate's, or a member's next key.
+/// A key that may enter the next set, and that no set has had: a candidate's, or a member's next key.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PendingValidator {
     /// The name of its member.
     pub name: String,
-    /// The approved key.
+    /// Its key.
     pub key: PublicKey,
+    /// Whether a quorum has approved it. Until then its links connect, but their frames wait unread.
+    pub is_approved: bool,
     /// Its `host:port`, unless that is the one of its member in the current set.
     pub address: Option<String>,
 }
@@ -88,6 +90,7 @@ pub(super) struct LinkRole {
     pub is_voter: bool,
     /// How often `is_voter` has changed, so that a task notices a standby between two of its polls.
     pub vote_change_count: u64,
+    pub is_peer_key_approved: bool,
     is_own_key_current: bool,
     is_peer_key_current: bool,
     /// One of the keys has left the directory. This is final.
@@ -101,6 +104,7 @@ struct Entry<'a> {
     address: &'a str,
     /// `None` for a pending key.
     index: Option<ValidatorIndex>,
+    is_approved: bool,
 }
 
 impl Directory {
@@ -126,6 +130,7 @@ impl Directory {
                     is_dialer: own.member < peer.member,
                     is_voter: *is_voter,
                     vote_change_count: self.vote_change_count,
+                    is_peer_key_approved: peer.is_approved,
                     is_own_key_current,
                     is_peer_key_current: peer.index.is_some(),
                     is_closed: false,
@@ -167,6 +172,7 @@ impl Directory {
                 member: member.id,
                 address: &member.validator.peer_address,
                 index: Some(index),
+                is_approved: true,
             })
             .collect();
         let mut new_ids = (committee.get_member_id_count() as u16..u16::MAX).map(MemberId);
@@ -179,7 +185,13 @@ impl Directory {
             if let Some((member, address)) =
                 member.zip(pending.address.as_deref().or(current_address))
             {
-                entries.push(Entry { key: pending.key, member, address, index: None });
+                entries.push(Entry {
+                    key: pending.key,
+                    member,
+                    address,
+                    index: None,
+                    is_approved: pending.is_approved,
+                });
             }
         }
         entries
@@ -241,13 +253,17 @@ impl PeerLink {
     /// only of such a link's connections.
     pub fn find_recipient(&self, channel: Channel) -> Option<Peer> {
         let role = self.role.borrow();
-        let is_current = role.is_own_key_current && role.is_peer_key_current;
         let peer = Peer { key: self.peer_key, member: Some(role.member) };
-        (is_current && role.is_receiving(channel)).then_some(peer)
+        (role.is_current() && role.is_receiving(channel)).then_some(peer)
     }
 }
 
 impl LinkRole {
+    /// Returns whether both keys are in the current set.
+    pub fn is_current(&self) -> bool {
+        self.is_own_key_current && self.is_peer_key_current
+    }
+
     fn is_receiving(&self, channel: Channel) -> bool {
         !self.is_closed && (self.is_voter || channel == Channel::Bulk)
     }

@@ -51,6 +51,8 @@ pub(in crate::transport) struct SessionDriver {
     member: MemberId,
     sender: Option<Peer>,
     uses_datagrams: bool,
+    /// Until it is set, no chunk is consumed.
+    is_peer_key_approved: bool,
     has_received_frames: bool,
     decoder: FrameDecoder,
     /// The handler's call that has not completed. No chunk is consumed meanwhile.
@@ -90,6 +92,7 @@ impl SessionDriver {
         channel: Channel,
         waker: Waker,
     ) -> Self {
+        let is_peer_key_approved = peer.role.borrow().is_peer_key_approved;
         Self {
             session,
             span: tracing::debug_span!("link", peer = %peer.get_member(), ?channel),
@@ -106,6 +109,7 @@ impl SessionDriver {
             member: peer.get_member(),
             sender: peer.find_sender(channel),
             uses_datagrams: false,
+            is_peer_key_approved,
             has_received_frames: false,
             decoder: FrameDecoder::new(channel.get_max_frame_bytes()),
             delivery: None,
@@ -136,6 +140,7 @@ impl SessionDriver {
     }
 
     pub(super) fn read_role(&mut self) {
+        self.is_peer_key_approved = self.peer.role.borrow().is_peer_key_approved;
         (self.member, self.sender) = (self.peer.get_member(), self.peer.find_sender(self.channel));
     }
 
@@ -220,7 +225,8 @@ impl SessionDriver {
     }
 
     fn has_input(&self) -> bool {
-        self.session.has_queued_parity() || self.delivery.is_none() && self.session.has_chunk()
+        self.session.has_queued_parity()
+            || self.delivery.is_none() && self.is_peer_key_approved && self.session.has_chunk()
     }
 
     fn has_link_work(&self) -> bool {
@@ -238,6 +244,7 @@ impl SessionDriver {
         let (context, mut read_bytes) = (&mut Context::from_waker(&self.waker), 0);
         self.delivery.take_if(|delivery| delivery.poll(context).is_ready());
         while self.delivery.is_none()
+            && self.is_peer_key_approved
             && read_bytes < READ_BUDGET_BYTES
             && let Some(chunk) = self.session.poll_chunk()
         {
