@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
 use kiravale_types::{CertifiedHead, ChainState, Committee};
@@ -45,7 +46,8 @@ pub struct AppendedCommit {
 pub struct Appender {
     shared: Arc<Shared>,
     checkpoint_thread: Mutex<Option<JoinHandle<()>>>,
-    write_back_thread: Mutex<Option<JoinHandle<()>>>,
+    /// It has no capacity, and its thread ends when it is dropped.
+    write_back_sender: Mutex<Option<SyncSender<()>>>,
 }
 
 impl PendingCommit {
@@ -59,7 +61,7 @@ impl PendingCommit {
 
 impl Appender {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, checkpoint_thread: Mutex::default(), write_back_thread: Mutex::default() }
+        Self { shared, checkpoint_thread: Mutex::default(), write_back_sender: Mutex::default() }
     }
 
     /// Freezes the active memtable, whose last block leads to `chain_state`, and starts its
@@ -98,11 +100,17 @@ impl Appender {
 
     /// Starts to sync the last segment, unless that is in progress.
     fn start_write_back(&self) -> io::Result<()> {
-        let mut thread = self.write_back_thread.lock();
-        if thread.as_ref().is_none_or(JoinHandle::is_finished) {
-            *thread = Some(self.shared.spawn_task("ledger-flush", |shared| {
-                shared.run_sync(|_| shared.segment_writer.sync_last_file())
-            })?);
+        match &mut *self.write_back_sender.lock() {
+            Some(sender) => _ = sender.try_send(()),
+            absent => {
+                let (sender, requests) = sync_channel(0);
+                self.shared.spawn_task("ledger-flush", move |shared| {
+                    std::iter::once(()).chain(requests).try_for_each(|()| {
+                        shared.run_sync(|_| shared.segment_writer.sync_last_file())
+                    })
+                })?;
+                *absent = Some(sender);
+            }
         }
         Ok(())
     }

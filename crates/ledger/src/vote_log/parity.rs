@@ -5,7 +5,7 @@
 //! XOR of the group's sectors, in one of two alternating slots near the start of the file. If the
 //! fsync completed, that restores the sector. If it does not restore it, the fsync did not complete.
 
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -79,8 +79,10 @@ impl ParityEncoder {
         let next = Self::new(self.group.number.wrapping_add(1), self.group.offsets.end);
         let group = std::mem::replace(self, next).group;
         let mut slot = encode(&group);
-        // The kernel would have to read a sector to write a part of it.
-        slot.resize(SLOT_BYTES - CHECKSUM_BYTES, 0);
+        // The kernel would have to read a sector to write a part of it. At a low load most groups are
+        // one sector that ends in padding, whose zeros need no second sector here.
+        let is_short = slot[SECTOR_BYTES - CHECKSUM_BYTES..].iter().all(|&byte| byte == 0);
+        slot.resize(if is_short { SECTOR_BYTES } else { SLOT_BYTES } - CHECKSUM_BYTES, 0);
         append_checksum(&mut slot, 0, 0);
         (group.number % 2 * SLOT_BYTES as u64, slot)
     }
@@ -88,7 +90,9 @@ impl ParityEncoder {
 
 impl GroupParity {
     fn decode(slot: &[u8]) -> Option<Self> {
-        let group = Self::deserialize(&mut verify_checksum(slot, 0)?).ok()?;
+        let content =
+            verify_checksum(slot, 0).or_else(|| verify_checksum(&slot[..SECTOR_BYTES], 0))?;
+        let group = Self::deserialize_reader(&mut content.chain(io::repeat(0))).ok()?;
         let is_aligned = |offset: u64| offset.is_multiple_of(SECTOR_BYTES as u64);
         (is_aligned(group.offsets.start) && is_aligned(group.offsets.end)).then_some(group)
     }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use itertools::Itertools;
+use itertools::{EitherOrBoth, Itertools};
 
 use super::*;
 
@@ -98,6 +98,15 @@ fn every_state_of_the_sectors_of_one_sync_is_recovered_or_reported() {
             }
         }
     }
+}
+
+#[test]
+fn sync_of_a_short_record_writes_two_sectors() {
+    let LastSync { before, after, .. } = LastSync::new(vec![7; 3000], false);
+    let sectors = before.chunks(SECTOR_BYTES).zip_longest(after.chunks(SECTOR_BYTES));
+    let is_written =
+        |pair: &EitherOrBoth<_>| pair.clone().both().is_none_or(|(old, new)| old != new);
+    assert_eq!(sectors.filter(is_written).count(), 2);
 }
 
 #[test]
