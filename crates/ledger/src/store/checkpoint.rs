@@ -15,7 +15,7 @@ use kiravale_types::{ChainState, Committee};
 
 use super::fingerprints::Fingerprint;
 use super::index::{
-    ClientRecord, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor, RunKind,
+    ClientRecord, IdTimes, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor, RunKind,
 };
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::manifest::Manifest;
@@ -108,17 +108,25 @@ impl Checkpoint {
 
     fn decode_format_3(mut content: &[u8]) -> io::Result<Self> {
         let chain_state = Arc::new(ChainState::deserialize_format_3(&mut content)?);
-        let (end_offset, certificate_count, hasher, clients, runs): (_, _, _, _, Vec<_>) =
-            decode(content)?;
-        let runs = runs.into_iter().map(RunDescriptor::from_format_3).collect();
+        let (end_offset, certificate_count, hasher, clients, runs): (
+            _,
+            _,
+            _,
+            Vec<ClientRecord>,
+            Vec<_>,
+        ) = decode(content)?;
+        let highest_id = clients.iter().map(|(_, bounds)| bounds.get_highest_uuid_v7()).max();
+        let id_times = highest_id.map_or(IdTimes::EMPTY, IdTimes::new_prefix);
+        let runs = runs.into_iter().map(|it| RunDescriptor::from_format_3(it, id_times)).collect();
         Ok(Self { chain_state, end_offset, certificate_count, hasher, clients, runs })
     }
 
     /// Fails unless the runs hold one key for each entry.
     pub fn verify_key_count(&self) -> io::Result<()> {
-        let key_count: u64 = (self.runs.iter().filter(|run| run.kind == RunKind::Requests))
-            .map(|run| run.key_count)
-            .sum();
+        let key_count: u64 =
+            (self.runs.iter().filter(|run| matches!(run.kind, RunKind::Requests(_))))
+                .map(|run| run.key_count)
+                .sum();
         let entry_count = self.chain_state.header.entry_count;
         if key_count != entry_count {
             let message = format!("the request index has {key_count} keys, expected {entry_count}");
@@ -359,7 +367,7 @@ type Tier = (bool, u32);
 
 fn get_tier(run: &Run) -> Tier {
     let RunDescriptor { kind, key_count, .. } = run.descriptor;
-    (kind != RunKind::Requests, key_count.max(1).ilog(MERGE_WIDTH as u64))
+    (matches!(kind, RunKind::Streams(_)), key_count.max(1).ilog(MERGE_WIDTH as u64))
 }
 
 #[cfg(test)]

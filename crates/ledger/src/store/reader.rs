@@ -69,18 +69,19 @@ impl LedgerReader {
         position: Position,
         head: &Arc<CertifiedHead>,
     ) -> io::Result<Option<CommitCertificate>> {
+        if let Some(certificate) = self.build_cached_certificate(position, head) {
+            return Ok(Some(certificate));
+        }
         let Some(positions) = self.clamp_range(position, 1, &head.header)? else { return Ok(None) };
         let read_certificate = || {
-            let (mut entries, is_cached) = self.read_entries(positions, 0)?;
+            let (mut entries, _) = self.read_entries(positions, 0)?;
             let (leaf_count, get_hash) =
                 (head.header.entry_count, |it| self.0.get_subtree_hash(it));
             let path = merkle::build_inclusion_proof(position.0, leaf_count, get_hash)?;
             let certificate = CommitCertificate::new(entries.remove(0), path, head.clone());
-            if !is_cached || !self.0.state.read().has_proof_in_memory(position) {
-                let result = certificate.entry.request.verify_payload().map_err(Into::into);
-                let result = result.and_then(|()| certificate.verify_inclusion());
-                result.map_err(|error| report_damage(position.0, error))?;
-            }
+            let result = certificate.entry.request.verify_payload().map_err(Into::into);
+            let result = result.and_then(|()| certificate.verify_inclusion());
+            result.map_err(|error| report_damage(position.0, error))?;
             Ok(Some(certificate))
         };
         self.watch_read(position.0, read_certificate())
@@ -130,6 +131,11 @@ impl LedgerReader {
         Ok(position.filter(|position| position.0 < head.entry_count))
     }
 
+    /// Returns `false` only if no entry has `id`. It reads no file, and is `false` for most new UUIDv7.
+    pub fn may_contain_id(&self, id: &RequestId) -> bool {
+        self.0.state.read().may_contain_id(id)
+    }
+
     /// Returns the certificate of the request with `key`, or `None` if `head` covers none.
     pub fn read_outcome(
         &self,
@@ -150,6 +156,27 @@ impl LedgerReader {
             return self.0.check_derived(Err(error));
         }
         Ok(Some(certificate))
+    }
+
+    /// Returns `None` unless `head` covers `position`, and the entry and its proof are in memory. It
+    /// takes the lock once, because every reply to a submission passes here.
+    fn build_cached_certificate(
+        &self,
+        position: Position,
+        head: &Arc<CertifiedHead>,
+    ) -> Option<CommitCertificate> {
+        let (state, leaf_count) = (self.0.state.read(), head.header.entry_count);
+        if position.0 >= leaf_count || !state.has_proof_in_memory(position) {
+            return None;
+        }
+        let cache = &state.cache;
+        let index =
+            cache.partition_point(|(block, _)| block.get_header().entry_count <= position.0);
+        let entry = cache.get(index)?.0.iter_entries_from(position).next();
+        let entry = entry.filter(|entry| entry.position == position)?;
+        let get_hash = |subtree| state.get_subtree_hash(subtree).ok_or(());
+        let path = merkle::build_inclusion_proof(position.0, leaf_count, get_hash).ok()?;
+        Some(CommitCertificate::new(entry, path, head.clone()))
     }
 
     /// Passes on the result of a read at `position`, and reports damage to the scrubber.

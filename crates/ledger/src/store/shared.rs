@@ -19,8 +19,8 @@ use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::failure::{UnusableLedger, copy_error};
 use super::index::{
-    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, RunKind,
-    Tables, search_stream_runs,
+    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
+    search_stream_runs,
 };
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
@@ -121,6 +121,17 @@ impl State {
         position.0 >= oldest.records.parent.entry_count
     }
 
+    pub fn get_subtree_hash(&self, subtree: Subtree) -> Option<Digest> {
+        let get_hash = |table: &Memtable| table.records.get_subtree_hash(subtree);
+        self.search_memtables(get_hash).or_else(|| get_hash(self.flushed.as_ref()?))
+    }
+
+    /// See [`crate::LedgerReader::may_contain_id`].
+    pub fn may_contain_id(&self, id: &RequestId) -> bool {
+        self.runs.iter().any(|run| run.descriptor.may_contain_id(id))
+            || self.search_memtables(|table| table.contains_id(id).then_some(())).is_some()
+    }
+
     /// Returns the first result of `find` for a memtable, the newest first.
     fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
         std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
@@ -190,10 +201,7 @@ impl Shared {
     }
 
     pub fn get_subtree_hash(&self, subtree: Subtree) -> io::Result<Digest> {
-        let state = self.state.read();
-        let get_hash = |table: &Memtable| table.records.get_subtree_hash(subtree);
-        let hash = state.search_memtables(get_hash).or_else(|| get_hash(state.flushed.as_ref()?));
-        drop(state);
+        let hash = self.state.read().get_subtree_hash(subtree);
         hash.map_or_else(|| self.tables.read_subtree_hash(subtree), Ok)
     }
 
@@ -259,7 +267,7 @@ impl Shared {
         let hasher = &self.run_directory.hasher;
         let hash = hasher.hash_bytes(&id.0);
         self.check_derived(
-            (runs.iter().take_while(|run| run.descriptor.kind == RunKind::Requests))
+            (runs.iter().filter(|run| run.descriptor.may_contain_id(id)))
                 .try_for_each(|run| run.find_records(&id.0, hash, hasher, output)),
         )
     }
@@ -280,7 +288,7 @@ impl Shared {
         let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
         drop(state);
         for index in old_indexes {
-            if let Some(frozen) = &frozen {
+            if let Some(frozen) = frozen.as_ref().filter(|it| it.contains_id(&ids[index])) {
                 records[index].append(&mut frozen.find_records(&ids[index..=index])[0]);
             }
             self.search_runs(&runs, &ids[index], &mut records[index])?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, SkipReason};
+use kiravale_ledger::{BlockBuilder, LedgerBlock, LedgerOptions, MemoryIndex, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{DamageRecord, GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::merkle::Frontier;
@@ -11,7 +11,8 @@ use kiravale_types::{
 };
 
 use crate::support::{
-    CONSORTIUM, TestLedger, assert_contents, build_draft, certify_state, fetch_range, sign_record,
+    CONSORTIUM, TestLedger, assert_contents, build_draft, build_options, certify_state,
+    fetch_range, open_ledger, sign_record,
 };
 
 /// The version bits of a UUIDv7.
@@ -173,4 +174,30 @@ fn a_voted_block_with_one_id_under_many_keys_is_rebuilt_and_answers_each_key() {
         assert_contents(&test.ledger, &test.blocks);
         assert_eq!(read_position(&test, &sign_with_new_key(31, 1, None)), Some(Position(31)));
     }
+}
+
+#[test]
+fn a_far_future_id_makes_no_later_id_of_its_member_read_the_index() {
+    let sign_at = |time_ms: u128| sign_record(0, time_ms << 80 | VERSION_7);
+    let options = || LedgerOptions { filter_cache_bytes: 0, ..build_options() };
+    let mut test = TestLedger::with_options(0, options());
+    commit_requests(&mut test, &[sign_at(1 << 47)]);
+    for time_ms in 1000..1100 {
+        commit_requests(&mut test, &[sign_at(time_ms)]);
+    }
+    let (directory, blocks) = test.close_ledger();
+    let test = TestLedger { ledger: open_ledger(directory.path(), options()), directory, blocks };
+    assert_eq!(read_position(&test, &sign_at(1 << 47)), Some(Position(0)));
+
+    let paths = std::fs::read_dir(test.directory.path().join("index")).unwrap();
+    let paths = paths.map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.extension().is_some_and(|it| it == "filter")) {
+        std::fs::write(&path, vec![0; path.metadata().unwrap().len() as usize]).unwrap();
+    }
+    let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
+    let [new_key, old_key] = [1100, 1000].map(|time_ms| sign_at(time_ms).get_key());
+    assert!(!reader.may_contain_id(&new_key.request_id));
+    assert_eq!(reader.find_request(&new_key, &head.header).unwrap(), None);
+    assert!(reader.may_contain_id(&old_key.request_id));
+    assert!(reader.find_request(&old_key, &head.header).is_err());
 }

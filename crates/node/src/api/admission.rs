@@ -273,7 +273,8 @@ impl Handlers {
         key: &RequestKey,
     ) -> io::Result<Option<(Position, Arc<CertifiedHead>)>> {
         let ledger = &self.context.ledger;
-        let Some(head) = ledger.get_head() else { return Ok(None) };
+        let head = ledger.may_contain_id(&key.request_id).then(|| ledger.get_head());
+        let Some(head) = head.flatten() else { return Ok(None) };
         Ok(ledger.find_request(key, &head.header)?.map(|position| (position, head)))
     }
 }

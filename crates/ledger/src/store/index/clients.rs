@@ -51,6 +51,10 @@ impl ClientTable {
 }
 
 impl IdBounds {
+    pub fn get_highest_uuid_v7(&self) -> RequestId {
+        RequestId(self.0[1].to_be_bytes())
+    }
+
     pub fn may_contain(&self, id: RequestId) -> bool {
         let (class, value) = classify_id(id);
         value <= self.0[class]

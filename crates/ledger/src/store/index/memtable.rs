@@ -2,10 +2,10 @@
 
 use kiravale_types::{Position, RequestId};
 
-use super::{ClientTable, IndexKey, TableRecords};
+use super::{ClientTable, IdTimes, IndexKey, TableRecords};
 use crate::LedgerBlock;
 use crate::builder::StreamChanges;
-use crate::position_table::{PositionTable, ShortHasher};
+use crate::position_table::{PositionTable, ShortHash, ShortHasher};
 use crate::prefetch::CHUNK_LENGTH;
 use crate::store::scan::ScanStart;
 
@@ -15,6 +15,7 @@ pub struct Memtable {
     /// The key of each entry.
     pub keys: Vec<IndexKey>,
     pub streams: StreamChanges,
+    pub id_times: IdTimes,
     positions: PositionTable,
     hasher: ShortHasher,
 }
@@ -26,6 +27,7 @@ impl Memtable {
             records: TableRecords::new(start, entry_capacity),
             keys: Vec::with_capacity(entry_capacity),
             streams: StreamChanges::new(),
+            id_times: IdTimes::EMPTY,
             positions: PositionTable::with_capacity(entry_capacity),
             hasher: ShortHasher::default(),
         }
@@ -40,6 +42,7 @@ impl Memtable {
             clients.insert_keys(entries, &mut self.keys);
             let hashes: Vec<_> = self.keys[first_index..]
                 .iter()
+                .inspect(|key| self.id_times.insert_id(&key.request_id))
                 .map(|key| self.hasher.hash_key(&key.request_id))
                 .collect();
             self.positions.prefetch_slots(&hashes);
@@ -55,19 +58,27 @@ impl Memtable {
         self.keys.get(position.0.checked_sub(self.records.parent.entry_count)? as usize).copied()
     }
 
+    pub fn contains_id(&self, id: &RequestId) -> bool {
+        self.id_times.may_contain(id)
+            && self.iter_records(id, self.hasher.hash_key(id)).next().is_some()
+    }
+
     /// Returns, for each of `ids`, the key and the position of every entry with it.
     pub fn find_records(&self, ids: &[RequestId]) -> Vec<Vec<(IndexKey, Position)>> {
-        let start = self.records.parent.entry_count;
         let hashes: Vec<_> = ids.iter().map(|id| self.hasher.hash_key(id)).collect();
         self.positions.prefetch_slots(&hashes);
-        let find_records = |(id, hash): (&RequestId, _)| {
-            let positions = self.positions.iter_positions(hash, Position(start));
-            let records = positions.filter_map(|position| {
-                let key = self.get_key(position)?;
-                (key.request_id == *id).then_some((key, position))
-            });
-            records.collect()
-        };
-        ids.iter().zip(hashes).map(find_records).collect()
+        ids.iter().zip(hashes).map(|(id, hash)| self.iter_records(id, hash).collect()).collect()
+    }
+
+    fn iter_records(
+        &self,
+        id: &RequestId,
+        hash: ShortHash,
+    ) -> impl Iterator<Item = (IndexKey, Position)> {
+        let start = Position(self.records.parent.entry_count);
+        self.positions.iter_positions(hash, start).filter_map(move |position| {
+            let key = self.get_key(position)?;
+            (key.request_id == *id).then_some((key, position))
+        })
     }
 }

@@ -2,6 +2,7 @@
 //! rest is in [`Tables`] and [`Run`]s on disk.
 
 mod clients;
+mod id_times;
 mod memtable;
 mod records;
 mod run;
@@ -10,6 +11,7 @@ mod tables;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use clients::{ClientRecord, ClientTable, MemberBounds};
+pub use id_times::IdTimes;
 use kiravale_types::{Height, RequestId, Timestamp};
 pub use memtable::Memtable;
 pub use records::TableRecords;

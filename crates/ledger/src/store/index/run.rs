@@ -14,12 +14,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
-use kiravale_types::Position;
+use kiravale_types::{Position, RequestId};
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
 
 use super::streams::StreamRecord;
-use super::{IndexKey, Memtable};
+use super::{IdTimes, IndexKey, Memtable};
 use crate::store::fingerprints::{Fingerprint, read_fingerprints};
 use crate::store::layout::new_damage_error;
 use crate::store::record_file::RecordFile;
@@ -55,7 +55,7 @@ pub struct RunDescriptor {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum RunKind {
-    Requests,
+    Requests(IdTimes),
     /// It holds the highest `last_position` of the run.
     Streams(Position),
 }
@@ -149,7 +149,11 @@ impl RunDirectory {
     /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
     pub fn write_memtable(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
         let positions = (memtable.records.parent.entry_count..).map(Position);
-        self.write_records(id, RunKind::Requests, memtable.keys.iter().copied().zip(positions))
+        self.write_records(
+            id,
+            RunKind::Requests(memtable.id_times),
+            memtable.keys.iter().copied().zip(positions),
+        )
     }
 
     pub(super) fn write_records<Record: RunRecord>(
@@ -173,7 +177,8 @@ impl RunDirectory {
         mut handle_step: impl FnMut() -> io::Result<()>,
     ) -> io::Result<Run> {
         let kind = inputs.iter().map(|run| run.descriptor.kind).max().expect("a merge has inputs");
-        if kind == RunKind::Requests {
+        let id_times = inputs.iter().filter_map(|run| run.descriptor.get_id_times().copied());
+        if let Some(kind) = id_times.reduce(IdTimes::compute_union).map(RunKind::Requests) {
             let key_count = inputs.iter().map(|run| run.descriptor.key_count).sum();
             let records = self.merge_records::<RequestRecord>(inputs, 1, handle_step)?;
             return self.write_run(id, kind, key_count, records);
@@ -251,7 +256,7 @@ impl RunDirectory {
         };
         Ok([
             match kind {
-                RunKind::Requests => open_file(KEYS_EXTENSION, RequestRecord::PAGE_BYTES)?,
+                RunKind::Requests(_) => open_file(KEYS_EXTENSION, RequestRecord::PAGE_BYTES)?,
                 RunKind::Streams(_) => open_file(STREAMS_EXTENSION, StreamRecord::PAGE_BYTES)?,
             },
             open_file(FILTER_EXTENSION, FILTER_BLOCK_BYTES)?,
@@ -354,8 +359,21 @@ impl Run {
 }
 
 impl RunDescriptor {
-    pub fn from_format_3((id, key_count, page_count, nonce): (u64, u64, u64, [u8; 16])) -> Self {
-        Self { id, key_count, page_count, nonce, kind: RunKind::Requests }
+    pub fn from_format_3(
+        (id, key_count, page_count, nonce): (u64, u64, u64, [u8; 16]),
+        id_times: IdTimes,
+    ) -> Self {
+        Self { id, key_count, page_count, nonce, kind: RunKind::Requests(id_times) }
+    }
+
+    /// Returns `None` for a run of streams.
+    pub fn get_id_times(&self) -> Option<&IdTimes> {
+        if let RunKind::Requests(id_times) = &self.kind { Some(id_times) } else { None }
+    }
+
+    /// Returns `false` only if the run has no request with `id`.
+    pub fn may_contain_id(&self, id: &RequestId) -> bool {
+        self.get_id_times().is_some_and(|id_times| id_times.may_contain(id))
     }
 
     fn get_bucket_count(&self) -> u64 {
