@@ -22,7 +22,8 @@ impl Validator {
     fn get_catch_up_rate_limit(&self) -> Option<u64> {
         let (env, committed_at) = (&self.context.env, self.context.chain.get_committed_at());
         let is_congested = env.get_congestion() > env.config.get_min_pacing_interval() / 4;
-        let is_committing = env.get_time() < committed_at + env.timing.commit_timeout;
+        let is_committing = env.get_time() < committed_at + env.timing.commit_timeout
+            && !env.peers.is_behind(env.config.own_index);
         let rate = env.grants.get_total_rate();
         (is_congested && is_committing && rate > BUSY_BYTES_PER_S).then_some(rate)
     }

@@ -32,12 +32,14 @@ pub(super) struct EncodedChunk {
 }
 
 /// A chunk as it was received. Nothing in it is verified.
+#[derive(Clone)]
 pub(super) struct Chunk {
     pub source: ValidatorIndex,
     pub start: Position,
     /// There is at least one.
     pub requests: Vec<Request>,
     pub byte_count: u64,
+    encoded_requests: Bytes,
     blocks: Vec<(Height, Timestamp, u32)>,
     receipt: Box<SignedReceipt>,
     recent_head: RecentHead,
@@ -114,7 +116,7 @@ impl EncodedChunk {
         recent_head: RecentHead,
     ) -> Option<Chunk> {
         let Self { blocks, requests: mut bytes, receipt } = self;
-        let byte_count = bytes.len() as u64;
+        let (byte_count, encoded_requests) = (bytes.len() as u64, bytes.clone());
         let count: u64 = blocks.iter().map(|&(_, _, count)| u64::from(count)).sum();
         if byte_count > MAX_CHUNK_BYTES
             || !(1..=positions.end.0 - positions.start.0).contains(&count)
@@ -129,6 +131,7 @@ impl EncodedChunk {
             start: positions.start,
             requests,
             byte_count,
+            encoded_requests,
             blocks,
             receipt,
             recent_head,
@@ -139,6 +142,21 @@ impl EncodedChunk {
 impl Chunk {
     pub fn get_end(&self) -> Position {
         Position(self.start.0 + self.requests.len() as u64)
+    }
+
+    /// Returns the chunk with a receipt of `key`. [`Chunk::judge_source`] must have found it certified.
+    pub fn sign_again(
+        self,
+        recent_head: Digest,
+        ledger_id: &Digest,
+        key: &SecretKey,
+    ) -> EncodedChunk {
+        let receipt = ReadReceipt { recent_head, ..self.receipt.body }.sign(ledger_id, key);
+        EncodedChunk {
+            blocks: self.blocks,
+            requests: self.encoded_requests,
+            receipt: Box::new(receipt),
+        }
     }
 
     /// Hashes the entries and judges the receipt.

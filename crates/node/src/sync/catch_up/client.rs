@@ -65,6 +65,7 @@ impl Client {
         while self.goal.changed().await.is_ok() && !self.context.core.has_inapplicable_block() {
             let (started_at, start) = (Instant::now(), self.get_ledger_end());
             self.run_session().await;
+            self.requester.shared_chunks.clear_cache();
             self.context.core.publish_catch_up(None);
             let Boundary { offset, height } = self.get_ledger_end();
             let (byte_count, duration) = (offset - start.offset, started_at.elapsed());
@@ -134,7 +135,9 @@ impl Client {
                 let holders = goal.borrow().list_holders(&core.get_status(), end.height);
                 if holders.is_empty() { sources.clone() } else { holders }
             };
-            let task = tokio::spawn(download_range(self.requester.clone(), offer, get_sources));
+            let group = self.goal.borrow().list_downloaders(&self.context.core.get_status());
+            let task =
+                tokio::spawn(download_range(self.requester.clone(), offer, get_sources, group));
             slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
             start = end;
         }
@@ -213,7 +216,8 @@ impl Client {
             .collect();
         let others =
             requests.filter_map(ready).take(self.requester.committee.get_weak_quorum() - 1);
-        let others = others.take_until(wait_until_overdue(&self.requester, sources));
+        let others =
+            others.take_until(wait_until_overdue(&self.requester, sources, HEADER_HEDGE_FACTOR));
         let others: Vec<_> = others.collect().await;
         let get_cost = |offer: &RangeOffer| {
             let tail_cost = (offer.header.get_head().header.height, !offer.is_full());

@@ -10,8 +10,9 @@ use kiravale_types::{Position, ValidatorIndex};
 use tokio::time::sleep;
 
 use super::ancestry::prove_tail;
-use super::chunk::{Chunk, ChunkVerdict};
+use super::chunk::Chunk;
 use super::requests::{RangeOffer, Requester};
+use super::sharing::{SourceLister, compute_chunk_length};
 use super::sources::MAX_WINDOW;
 
 /// Exceeds the window, so that one late chunk does not stop the others.
@@ -39,13 +40,18 @@ struct Download {
     requester: Arc<Requester>,
     header: Arc<VerifiedHeader>,
     /// Sources can hang during the download, and each would then cost every chunk a timeout.
-    get_sources: Box<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>,
+    get_sources: SourceLister,
+    /// The validators that share chunks, with this one.
+    group: Vec<ValidatorIndex>,
+    /// The entry count of a shared chunk, or `None` if `group` has no peer.
+    shared_length: Option<u64>,
     chunk_bytes: u64,
     /// A range that fails repeatedly is no progress, and must not pause the core's fetches.
     is_first_attempt: bool,
 }
 
-/// Downloads the range of `offer` from the sources that `get_sources` returns at each request.
+/// Downloads the range of `offer` from the sources that `get_sources` returns at each request, and
+/// shares its chunks among `group`.
 ///
 /// Each entry is hashed once, against the range's headers. Only if that fails is each chunk judged
 /// by its receipt, which identifies the faulty sources, and their chunks are fetched from other sources.
@@ -53,16 +59,27 @@ pub(super) async fn download_range(
     requester: Arc<Requester>,
     offer: RangeOffer,
     get_sources: impl Fn() -> Vec<ValidatorIndex> + Send + Sync + 'static,
+    group: Vec<ValidatorIndex>,
 ) -> Result<VerifiedRange, DownloadError> {
     if offer.header.has_tail() {
         prove_tail(&requester, &offer.header).await?;
     }
     let chunk_bytes = requester.lock_selector().get_chunk_bytes();
     let is_first_attempt = requester.record_download(offer.header.get_positions().end);
+    let (positions, byte_count) =
+        (offer.header.get_positions(), offer.header.get_header().byte_count);
+    let shared_length = (group.len() > 1)
+        .then(|| compute_chunk_length(positions.end.0 - positions.start.0, byte_count));
+    let get_sources: SourceLister = Arc::new(get_sources);
+    if let Some(chunk_length) = shared_length {
+        requester.shared_chunks.start_range(chunk_length, get_sources.clone());
+    }
     let download = Download {
         requester,
         header: offer.header,
-        get_sources: Box::new(get_sources),
+        get_sources,
+        group,
+        shared_length,
         chunk_bytes,
         is_first_attempt,
     };
@@ -76,7 +93,7 @@ pub(super) async fn download_range(
         .await?;
         let Err(corruption) = result else { return Ok(result?) };
         let chunk_count = returned_chunks.len();
-        let certified_chunks = download.retain_certified(returned_chunks).await?;
+        let certified_chunks = download.requester.retain_certified(returned_chunks).await?;
         if certified_chunks.len() == chunk_count {
             return Err(corruption.into());
         }
@@ -103,10 +120,14 @@ impl Download {
         let gap_starts = std::iter::once(start).chain(chunks.iter().map(Chunk::get_end));
         let gap_ends = chunks.iter().map(|chunk| chunk.start).chain([end]);
         let spans = gap_starts.zip(gap_ends).flat_map(|(start, end)| {
-            let starts = (start.0..end.0).step_by(chunk_length as usize);
-            starts.map(move |start| Position(start)..end.min(Position(start + chunk_length)))
+            let (origin, length) = match self.shared_length {
+                Some(length) => (start.0 / length * length, length),
+                None => (start.0, chunk_length),
+            };
+            let bounds = (origin..end.0).step_by(length as usize);
+            bounds.map(move |bound| start.max(Position(bound))..end.min(Position(bound + length)))
         });
-        let spans: Vec<_> = spans.collect();
+        let spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
         let mut fetches = stream::iter(spans)
             .map(|positions| self.fetch_span(positions))
             .buffer_unordered(REORDER_BUFFER_CHUNK_COUNT);
@@ -133,12 +154,19 @@ impl Download {
     ) -> Result<Vec<Chunk>, DownloadError> {
         let mut chunks: Vec<Chunk> = Vec::new();
         while !positions.is_empty() {
-            let chunk = self.fetch_chunk_with_retries(positions.clone()).await?;
+            let fetch_directly = self.fetch_chunk_with_retries(positions.clone());
+            let chunk = if self.shared_length == Some(positions.end.0 - positions.start.0) {
+                self.requester
+                    .fetch_shared_chunk(&self.group, positions.clone(), fetch_directly)
+                    .await?
+            } else {
+                fetch_directly.await?
+            };
             let is_last = chunk.get_end() == positions.end;
             chunks.extend(if is_last {
                 vec![chunk]
             } else {
-                self.retain_certified(vec![chunk]).await?
+                self.requester.retain_certified(vec![chunk]).await?
             });
             positions.start = chunks.last().map_or(positions.start, Chunk::get_end);
             let byte_count: u64 = chunks.iter().map(|chunk| chunk.byte_count).sum();
@@ -154,30 +182,17 @@ impl Download {
         &self,
         positions: Range<Position>,
     ) -> Result<Chunk, DownloadError> {
-        let mut chunk = self
-            .requester
-            .fetch_chunk(&self.get_sources, positions.clone(), self.chunk_bytes)
-            .await;
+        let Self { requester, chunk_bytes, .. } = self;
+        let guard = Some(requester.wait_for_window().await);
+        let mut chunk =
+            requester.fetch_chunk(guard, &*self.get_sources, positions.clone(), *chunk_bytes).await;
         let deadline = Instant::now() + RETRY_PERIOD;
         while chunk.is_none() && Instant::now() < deadline {
             sleep(RETRY_DELAY).await;
             let get_peers = || self.requester.list_connected_peers();
-            chunk =
-                self.requester.fetch_chunk(get_peers, positions.clone(), self.chunk_bytes).await;
+            let guard = Some(requester.wait_for_window().await);
+            chunk = requester.fetch_chunk(guard, get_peers, positions.clone(), *chunk_bytes).await;
         }
         chunk.ok_or(DownloadError::Unavailable)
-    }
-
-    /// Drops the chunks that are not certified history, and their sources.
-    async fn retain_certified(&self, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, DownloadError> {
-        let requester = self.requester.clone();
-        let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
-            ChunkVerdict::Certified => true,
-            ChunkVerdict::Wrong(evidence) => {
-                requester.report_faulty_source(chunk.source, chunk.start, evidence);
-                false
-            }
-        };
-        run_blocking(move || chunks.into_iter().filter(is_certified).collect()).await
     }
 }

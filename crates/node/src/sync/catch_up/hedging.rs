@@ -11,6 +11,7 @@ use super::requests::{PendingRequest, Requester};
 
 /// A range header can be as long as four chunks.
 pub(super) const HEADER_HEDGE_FACTOR: u32 = 8;
+pub(super) const CHUNK_HEDGE_FACTOR: u32 = 4;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When and where a request is repeated.
@@ -62,10 +63,14 @@ pub(super) async fn fetch_hedged<'a, T, F: Future<Output = Option<T>>>(
     }
 }
 
-/// Waits until header requests that have just been sent to `sources` are overdue.
-pub(super) async fn wait_until_overdue(requester: &Requester, sources: &[ValidatorIndex]) {
+/// Waits until requests that have just been sent to `sources` are overdue.
+pub(super) async fn wait_until_overdue(
+    requester: &Requester,
+    sources: &[ValidatorIndex],
+    factor: u32,
+) {
     let started_at = Instant::now();
-    let get_delay = || requester.lock_selector().get_hedge_delay(sources, HEADER_HEDGE_FACTOR);
+    let get_delay = || requester.lock_selector().get_hedge_delay(sources, factor);
     while started_at.elapsed() < get_delay() {
         sleep(CHECK_INTERVAL).await;
     }

@@ -18,6 +18,7 @@ mod progress;
 mod repair;
 mod requests;
 mod server;
+mod sharing;
 mod sources;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -140,6 +141,15 @@ enum Response {
 }
 
 impl CatchUpGoal {
+    /// Returns the live validators that are far behind, if this one is.
+    fn list_downloaders(&self, status: &Status) -> Vec<ValidatorIndex> {
+        let max_height = self.target_height.0.saturating_sub(MAX_UNREPORTED_BLOCK_COUNT);
+        let peers = (0..).map(ValidatorIndex).zip(&status.peers);
+        let downloaders = peers
+            .filter(|(_, peer)| peer.is_alive && peer.height.max(status.height).0 < max_height);
+        downloaders.map(|(index, _)| index).collect()
+    }
+
     /// Returns the sources that probably have the block at `height`. A peer that is itself far behind
     /// serves what it has imported.
     fn list_holders(&self, status: &Status, height: Height) -> Vec<ValidatorIndex> {
@@ -155,7 +165,7 @@ impl CatchUpGoal {
 impl CatchUp {
     pub fn new(context: CatchUpContext) -> Self {
         let requester = watch::Sender::new(Arc::new(Requester::new(&context, None)));
-        Self { server: Server::new(&context), requester, context }
+        Self { server: Server::new(&context, requester.subscribe()), requester, context }
     }
 
     /// Directs all requests to the current validator set, and returns the task that pursues `goal`.

@@ -45,7 +45,7 @@ impl RepairClient {
     pub async fn fetch_range(&self, offsets: Range<u64>) -> Option<VerifiedRange> {
         let (offer, peers) = self.fetch_confirmed_offer(offsets).await?;
         let source = offer.source;
-        let range = download_range(self.0.clone(), offer, move || peers.clone()).await;
+        let range = download_range(self.0.clone(), offer, move || peers.clone(), Vec::new()).await;
         range.inspect_err(|_| self.0.lock_selector().exclude_source(source)).ok()
     }
 
@@ -95,7 +95,7 @@ impl RepairClient {
             .filter(|&&peer| peer != offer.source))
         .map(|&peer| requester.fetch_offer(peer, offsets.start, offsets.end - offsets.start))
         .collect();
-        let mut overdue = pin!(wait_until_overdue(requester, peers));
+        let mut overdue = pin!(wait_until_overdue(requester, peers, HEADER_HEDGE_FACTOR));
         let (mut skipped_count, mut best, mut offer_count) = (count_skipped(&offer), offer, 1);
         while skipped_count > MAX_ORDINARY_SKIPPED_COUNT {
             let response = tokio::select! {
@@ -124,7 +124,8 @@ impl RepairClient {
     ) -> Option<((u64, Header), Vec<ValidatorIndex>)> {
         let offers: FuturesUnordered<_> =
             peers.iter().map(|&peer| self.0.fetch_offer(peer, offset, 1)).collect();
-        let mut offers = pin!(offers.take_until(wait_until_overdue(&self.0, peers)));
+        let mut offers =
+            pin!(offers.take_until(wait_until_overdue(&self.0, peers, HEADER_HEDGE_FACTOR)));
         let mut claims = Vec::new();
         while let Some(offer) = offers.next().await {
             let Some(offer) = offer else { continue };

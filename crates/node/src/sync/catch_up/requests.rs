@@ -17,23 +17,25 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 
 use super::ancestry::ProvenHashes;
-use super::chunk::{Chunk, RecentHead, get_recent_hash};
-use super::download::run_blocking;
-use super::hedging::{HedgePolicy, fetch_hedged};
+use super::chunk::{Chunk, ChunkVerdict, RecentHead, get_recent_hash};
+use super::download::{DownloadError, run_blocking};
+use super::hedging::{CHUNK_HEDGE_FACTOR, HedgePolicy, fetch_hedged};
+use super::sharing::SharedChunks;
 use super::sources::{MAX_TIMEOUT, SourceSelector};
 use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
 
-/// See [`SourceSelector::get_hedge_delay`].
-const CHUNK_HEDGE_FACTOR: u32 = 4;
+/// Held from the admission of a chunk request until it is in flight.
+type WindowGuard<'a> = tokio::sync::MutexGuard<'a, ()>;
 
 pub(super) struct Requester {
     pub committee: Arc<Committee>,
     pub proven_hashes: ProvenHashes,
+    pub shared_chunks: SharedChunks,
     transport: Transport,
     follower_client: Option<Client>,
     /// Peers answer no request on the links of a candidate.
-    is_in_set: bool,
+    pub own_index: Option<ValidatorIndex>,
     pub reader: LedgerReader,
     core: CoreHandle,
     /// The highest certificate that a source has sent.
@@ -74,7 +76,8 @@ impl Requester {
             proven_hashes: ProvenHashes::default(),
             transport: context.transport.clone(),
             follower_client,
-            is_in_set: context.membership.borrow().find_own_index().is_some(),
+            own_index: context.membership.borrow().find_own_index(),
+            shared_chunks: SharedChunks::default(),
             reader: context.reader.clone(),
             core: context.core.clone(),
             highest_head: Mutex::default(),
@@ -137,18 +140,39 @@ impl Requester {
         Some(offer)
     }
 
+    pub async fn wait_for_window(&self) -> WindowGuard<'_> {
+        let guard = self.admission.lock().await;
+        while self.lock_selector().is_window_full() {
+            self.request_ended.notified().await;
+        }
+        guard
+    }
+
+    /// Drops the chunks that are not certified history, and their sources.
+    pub async fn retain_certified(
+        self: &Arc<Self>,
+        chunks: Vec<Chunk>,
+    ) -> Result<Vec<Chunk>, DownloadError> {
+        let requester = self.clone();
+        let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
+            ChunkVerdict::Certified => true,
+            ChunkVerdict::Wrong(evidence) => {
+                requester.report_faulty_source(chunk.source, chunk.start, evidence);
+                false
+            }
+        };
+        run_blocking(move || chunks.into_iter().filter(is_certified).collect()).await
+    }
+
     /// Downloads a prefix of `positions` from the best current source, unless they all fail. A chunk
     /// below half of `nominal_bytes` is no sample of the link.
     pub async fn fetch_chunk(
         &self,
+        mut admission: Option<WindowGuard<'_>>,
         get_sources: impl Fn() -> Vec<ValidatorIndex>,
         positions: Range<Position>,
         nominal_bytes: u64,
     ) -> Option<Chunk> {
-        let mut admission = Some(self.admission.lock().await);
-        while self.lock_selector().is_window_full() {
-            self.request_ended.notified().await;
-        }
         let get_policy = |is_stalled| {
             let sources = get_sources();
             // All of `sources` may be faulty, so they are judged against the other peers too.
@@ -176,7 +200,7 @@ impl Requester {
     }
 
     /// Drops `source`, whose chunk at `start` is not certified history, and submits any evidence.
-    pub fn report_faulty_source(
+    fn report_faulty_source(
         &self,
         source: ValidatorIndex,
         start: Position,
@@ -263,13 +287,23 @@ impl RangeOffer {
 }
 
 impl PendingRequest<'_> {
-    async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
+    async fn receive_chunk(&self, positions: Range<Position>) -> Option<Chunk> {
         let Range { start, end } = positions;
         let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
         let Response::Chunk(chunk) = response else { return None };
         let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
         // A source that cuts its chunks short would multiply the round trips.
-        let chunk = chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)?;
+        chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)
+    }
+
+    pub async fn request_shared_chunk(self, positions: Range<Position>) -> Option<Chunk> {
+        let chunk = self.receive_chunk(positions).await?;
+        self.requester.lock_selector().record_shared_chunk(self.source, self.started_at.elapsed());
+        Some(chunk)
+    }
+
+    async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
+        let chunk = self.receive_chunk(positions).await?;
         let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
         if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
             selector.record_chunk(self.source, latency);
@@ -295,7 +329,8 @@ impl PendingRequest<'_> {
         let exchange = async {
             let member = requester.committee.get_member_id(source)?;
             if let Some(client) = &requester.follower_client
-                && !(requester.is_in_set && requester.transport.is_connected(member, Channel::Bulk))
+                && !(requester.own_index.is_some()
+                    && requester.transport.is_connected(member, Channel::Bulk))
             {
                 return requester.call_api(client, source, request).await;
             }

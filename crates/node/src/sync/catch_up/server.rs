@@ -16,11 +16,12 @@ use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
 use kiravale_types::{Digest, Height, MemberId, Position};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::chunk::{ChunkContent, EncodedChunk};
 use super::followers::FollowerLocks;
 use super::pacing::ChunkPacer;
+use super::requests::Requester;
 use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
@@ -46,20 +47,22 @@ pub struct Responder {
     reader: LedgerReader,
     membership: MembershipReceiver,
     core: CoreHandle,
+    requester: watch::Receiver<Arc<Requester>>,
     pacer: ChunkPacer,
     read_permits: Semaphore,
     pub(super) follower_locks: FollowerLocks,
     #[cfg(feature = "fault-injection")]
-    faults: tokio::sync::watch::Receiver<crate::common::faults::FaultSettings>,
+    faults: watch::Receiver<crate::common::faults::FaultSettings>,
 }
 
 impl Server {
-    pub fn new(context: &CatchUpContext) -> Self {
+    pub fn new(context: &CatchUpContext, requester: watch::Receiver<Arc<Requester>>) -> Self {
         let responder = Arc::new(Responder {
             transport: context.transport.clone(),
             reader: context.reader.clone(),
             membership: context.membership.clone(),
             core: context.core.clone(),
+            requester,
             pacer: ChunkPacer::new(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
             follower_locks: FollowerLocks::default(),
@@ -90,13 +93,34 @@ impl Responder {
         mut requests: mpsc::Receiver<(Request, Instant)>,
     ) {
         let requests = futures::stream::poll_fn(|context| requests.poll_recv(context));
+        let peer_permits = Semaphore::new(MAX_CONCURRENT_READ_COUNT);
         let serve_request = async |(request, received_at): (Request, Instant)| {
+            let shared_chunk = self.fetch_shared_chunk(request).await;
+            let _permit = peer_permits.acquire().await;
             let encode_frame = move |response: Response| response.encode_frame(request.request_id);
-            if let Some(frame) = self.answer_request(request, received_at, encode_frame).await {
+            let frame = match shared_chunk {
+                Some(chunk) => Some(encode_frame(Response::Chunk(chunk))),
+                None => self.answer_request(request, received_at, encode_frame).await,
+            };
+            if let Some(frame) = frame {
                 let _ = self.transport.send_bulk(peer, frame).await;
             }
         };
-        requests.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, serve_request).await;
+        requests.for_each_concurrent(MAX_WINDOW, serve_request).await;
+    }
+
+    /// Answers a request for a chunk that this validator has not imported, but downloads for its group.
+    async fn fetch_shared_chunk(&self, request: Request) -> Option<EncodedChunk> {
+        let Query::Chunk { start, count } = request.query else { return None };
+        let requester = self.requester.borrow().clone();
+        let positions = start..Position(start.0.checked_add(count)?);
+        let chunk = requester.fetch_chunk_for_group(positions).await?;
+        let membership = Arc::clone(&self.membership.borrow());
+        Some(chunk.sign_again(
+            request.recent_head,
+            membership.committee.get_ledger_id(),
+            &membership.key,
+        ))
     }
 
     /// Returns `None` if the request has timed out.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 
+use super::hedging::CHUNK_HEDGE_FACTOR;
 use super::{CHUNK_BYTES, RANGE_BYTES};
 
 /// The most chunk requests in flight, over all sources: half a second at 1 Gbit/s.
@@ -89,6 +90,22 @@ impl SourceSelector {
 
     pub fn is_excluded(&self, source: ValidatorIndex) -> bool {
         self.excluded.contains(source)
+    }
+
+    /// Returns whether `peer` is excluded, or has held a request for half of the hedge delay of `sources`.
+    pub fn is_late(&self, peer: ValidatorIndex, sources: &[ValidatorIndex]) -> bool {
+        let started_at = self.sources.get(&peer).and_then(|state| state.start_times.first());
+        let max_age = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR) / 2;
+        self.is_excluded(peer) || started_at.is_some_and(|time| time.elapsed() > max_age)
+    }
+
+    /// Records a chunk of a peer that was not selected by its latency, and so must not shrink the window.
+    pub fn record_shared_chunk(&mut self, peer: ValidatorIndex, latency: Duration) {
+        if latency < MIN_TARGET_LATENCY {
+            self.record_chunk(peer, latency);
+        } else {
+            self.record_response(peer, latency);
+        }
     }
 
     pub fn is_window_full(&self) -> bool {

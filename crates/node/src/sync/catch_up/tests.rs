@@ -2,6 +2,7 @@
 
 mod certificate_gaps;
 mod frozen_format;
+mod sharing;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -108,12 +109,28 @@ fn commit_block(
     ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
 }
 
+fn open_temporary_ledger(fixture: &TestConsortium) -> (Ledger, tempfile::TempDir) {
+    let (directory, committee) = (tempfile::tempdir().unwrap(), fixture.committee.clone());
+    (Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap(), directory)
+}
+
+fn falsify_chunk(response: Response) -> Option<Response> {
+    match response {
+        Response::Chunk(chunk) => {
+            let mut bytes = encode(&chunk);
+            bytes[PAYLOAD_BYTES / 2] ^= 1;
+            Some(Response::Chunk(decode(&bytes).unwrap()))
+        }
+        other => Some(other),
+    }
+}
+
 fn create_transport(committee: Arc<Committee>, key: &SecretKey) -> Transport {
     let membership = Membership { committee, key: key.clone(), is_voter: true };
     Transport::new(membership, std::num::NonZeroU32::MAX)
 }
 
-/// Returns once validator 3 is connected to the sources.
+/// Returns once all validators are connected.
 async fn connect_nodes(
     fixture: &TestConsortium,
     readers: [LedgerReader; 4],
@@ -162,12 +179,11 @@ async fn connect_nodes(
         let handler = CountingHandler { router, received_bytes: received_bytes.clone(), filter };
         tokio::spawn(transport.run(handler));
     }
-    let (transport, ..) = &nodes[3];
     let is_connected = |transport: &Transport| {
         transport.get_connected_peers(Channel::Bulk, &fixture.committee).len() == SOURCES.len()
     };
     let connect = async {
-        while !is_connected(transport) {
+        while !nodes.iter().all(|(transport, ..)| is_connected(transport)) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
@@ -263,15 +279,7 @@ async fn does_not_download_an_inflated_range() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn excludes_only_the_source_of_unsigned_false_chunks() {
-    let filter = |response| match response {
-        Response::Chunk(chunk) => {
-            let mut bytes = encode(&chunk);
-            bytes[PAYLOAD_BYTES / 2] ^= 1;
-            Some(Response::Chunk(decode(&bytes).unwrap()))
-        }
-        other => Some(other),
-    };
-    let transfer = run_transfer(filter, false).await;
+    let transfer = run_transfer(falsify_chunk, false).await;
     assert_eq!(transfer.excluded_sources, [SOURCES[0]]);
     assert!(transfer.convicted_sources.is_empty());
 }
@@ -383,7 +391,7 @@ fn spawn_responder(fixture: &TestConsortium, ledger: &Ledger, core: &CoreHandle)
         #[cfg(feature = "fault-injection")]
         faults: watch::channel(FaultSettings::default()).1,
     };
-    Server::new(&context).responder
+    CatchUp::new(context).get_responder()
 }
 
 fn build_header_request(start_offset: u64) -> Request {

@@ -61,7 +61,7 @@ async fn download_first_range(network: &TestNetwork) -> Result<VerifiedRange, Do
     let requester = &network.nodes[3].2;
     let offer = requester.fetch_offer(SOURCES[0], 0, CHUNK_BYTES).await.unwrap();
     assert!(offer.header.get_header().byte_count < CHUNK_BYTES + INTERVAL_BYTES);
-    download_range(requester.clone(), offer, || SOURCES.to_vec()).await
+    download_range(requester.clone(), offer, || SOURCES.to_vec(), Vec::new()).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -4,7 +4,7 @@
 use super::*;
 
 /// A list of frames: each request, then its response.
-const FIXTURE: &[u8] = include_bytes!("fixtures/range_download.bin");
+const FIXTURE: &[u8] = include_bytes!("../../../../tests/fixtures/range_download.bin");
 const QUERIES: [Query; 5] = [
     Query::Header { start_offset: 0, byte_count: CHUNK_BYTES },
     Query::Chunk { start: Position(1), count: 2 },
@@ -13,15 +13,10 @@ const QUERIES: [Query; 5] = [
     Query::Ancestors { start: Height(1), count: 2 },
 ];
 
-fn open_ledger(fixture: &TestConsortium) -> (Ledger, tempfile::TempDir) {
-    let (directory, committee) = (tempfile::tempdir().unwrap(), fixture.committee.clone());
-    (Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap(), directory)
-}
-
 #[tokio::test]
 async fn server_answers_each_query_with_the_frozen_frame() {
     let fixture = TestConsortium::new(4, 1);
-    let (mut ledger, _directory) = open_ledger(&fixture);
+    let (mut ledger, _directory) = open_temporary_ledger(&fixture);
     (0..2).for_each(|_| commit_block(&fixture, &mut ledger, 2, 10));
     let responder = spawn_responder(&fixture, &ledger, &CoreHandle::new(Default::default()));
     let mut frames = Vec::new();
@@ -34,7 +29,7 @@ async fn server_answers_each_query_with_the_frozen_frame() {
     if encode(&frames) != FIXTURE {
         let (_, path) = tempfile::NamedTempFile::new().unwrap().keep().unwrap();
         std::fs::write(&path, encode(&frames)).unwrap();
-        panic!("the frames in {path:?} differ from fixtures/range_download.bin");
+        panic!("the frames in {path:?} differ from tests/fixtures/range_download.bin");
     }
 }
 
@@ -50,7 +45,7 @@ fn client_imports_the_frozen_range() {
     let header = header.verify(&fixture.committee).unwrap();
     let chunk = chunk.unwrap().decode(SOURCES[0], header.get_positions(), None).unwrap();
     assert!(matches!(chunk.judge_source(&fixture.committee), ChunkVerdict::Certified));
-    let (mut ledger, _directory) = open_ledger(&fixture);
+    let (mut ledger, _directory) = open_temporary_ledger(&fixture);
     ledger.import_range(header.attach_entries(chunk.requests.into_iter()).unwrap()).unwrap();
     assert_eq!(ledger.get_chain_state().header.entry_count, 4);
 }
