@@ -16,12 +16,19 @@ pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -
     let (stage, lag) = (env.peers.get_stage(env.config.own_index), measure_lag(env, head));
     let stall_timeout = env.config.parameters.stall_timeout;
     let max_live_lag = stall_timeout / if stage == SyncStage::Live && is_voting { 1 } else { 2 };
-    if lag <= max_live_lag + env.timing.get_excess_round_trip() {
+    // An import lowers the lag only for a moment, unless the live path continues from it.
+    let is_download_pending = stage != SyncStage::Live && env.fetcher.selector.is_downloading;
+    if lag <= max_live_lag + env.timing.get_excess_round_trip() && !is_download_pending {
         return SyncStage::Live;
     }
-    // A download ends two round trips behind its source. Live traffic then slows its last part.
+    // A download ends two round trips behind its source. Live traffic then slows its last part, and
+    // to unsubscribe again would waste the stored batches.
     let max_subscribed_lag = (stall_timeout + 2 * env.timing.quorum_round_trip)
-        * if stage == SyncStage::Downloading { 1 } else { UNSUBSCRIBE_LAG_FACTOR };
+        * match stage {
+            SyncStage::Downloading => 1,
+            SyncStage::Live => UNSUBSCRIBE_LAG_FACTOR,
+            SyncStage::Subscribed => 2 * UNSUBSCRIBE_LAG_FACTOR,
+        };
     let is_gap_short = get_confirmed_height(env).0 <= head.height.0 + SUBSCRIBED_BLOCK_COUNT;
     if lag <= max_subscribed_lag || (is_gap_short && !is_quorum_committing(env)) {
         SyncStage::Subscribed
