@@ -42,6 +42,9 @@ pub(crate) struct Lanes {
     /// The stored batches, each with the time by which it should be valid and in a block.
     arrivals: VecDeque<(Duration, BatchId)>,
     reannounce_at: Duration,
+    /// The batches that wait to be verified together, at `verify_at` or for a proposal.
+    paced_batches: Vec<BatchId>,
+    verify_at: Duration,
     /// The batches whose statements are late, oldest first.
     overdue_batches: VecDeque<BatchId>,
     /// The request count of each of those that the driver is verifying.
@@ -83,6 +86,8 @@ impl Lanes {
             announcer: Announcer::default(),
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
+            paced_batches: Vec::new(),
+            verify_at: Duration::ZERO,
             overdue_batches: VecDeque::new(),
             overdue_jobs: BTreeMap::new(),
             stale_jobs: BTreeSet::new(),
@@ -213,6 +218,7 @@ impl Lanes {
     /// Starts the verifications that are due, and sends the new announcements.
     /// `is_broadcasting` tells whether this poll sends a vote.
     pub fn flush(&mut self, env: &mut Environment, is_broadcasting: bool) {
+        self.verify_paced_batches(env);
         self.expedite_overdue_batches(env);
         self.verify_overdue_batches(env);
         self.announcer.flush(env, self.proposers, is_broadcasting);

@@ -22,6 +22,7 @@ impl Lanes {
             |id: &mut BatchId| by_key.map_batch_id(*id).map(|next| *id = next).is_some();
         self.arrivals.retain_mut(|(_, id)| reindex_id(id));
         self.overdue_batches.retain_mut(reindex_id);
+        self.paced_batches.retain_mut(reindex_id);
         self.announcer.reindex(by_key);
         by_key.move_values(&mut self.lanes, || Lane::new(&env.config));
         for (owner, lane) in env.get_committee().iter_validators().zip(&mut self.lanes) {

@@ -1,5 +1,7 @@
 //! L4: who verifies a batch on receipt. The others wait for their statements or votes.
 
+use std::time::Duration;
+
 use kiravale_types::{BatchId, ValidatorIndex};
 
 use super::Lanes;
@@ -8,7 +10,7 @@ use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::flow::Job;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{HIDDEN_DETOUR, IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT};
+use crate::policy::{HIDDEN_DETOUR, IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT, QUIET_BYTES_PER_S};
 
 /// What a validator does with a batch while all n validators vote.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,7 +54,23 @@ impl Lanes {
         };
         if is_verifier && !self.is_catching_up {
             let is_needed = self.lanes[id.owner.as_usize()].is_needed(id);
-            self.verify_locally(env, id, is_needed || self.is_leader(env));
+            let is_urgent = is_needed || self.is_leader(env);
+            if is_urgent || env.grants.get_total_rate() >= QUIET_BYTES_PER_S {
+                self.verify_at = Duration::ZERO;
+                self.verify_locally(env, id, is_urgent);
+            } else {
+                self.paced_batches.push(*id);
+            }
+        }
+    }
+
+    /// F8: a few signatures cost nearly as much as dozens, so at low load they wait for a pacing interval.
+    pub(super) fn verify_paced_batches(&mut self, env: &mut Environment) {
+        if !self.paced_batches.is_empty() && env.is_due(self.verify_at) {
+            self.verify_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
+            for id in std::mem::take(&mut self.paced_batches) {
+                self.verify_locally(env, &id, false);
+            }
         }
     }
 
