@@ -12,13 +12,13 @@ use kiravale_types::{
 
 use crate::chain::Chain;
 use crate::dissemination::Environment;
-use crate::dissemination::peers::is_peer_slow;
+use crate::dissemination::peers::find_slow_peer_delay;
 use crate::instance::Context;
 use crate::policy::{
     BUILDS_PER_COMMIT, COMPLAINT_INTERVAL, COMPLAINT_LIFETIME, MAX_COMPLAINT_DELAY,
     MAX_PLANNED_STOP_COUNT, SLOW_DISK_BLOCK_COUNT, SLOW_DISK_TIMEOUT,
 };
-use crate::switch_policy::can_replace_slow_sequencer;
+use crate::switch_policy::{can_replace_slow_sequencer, find_elected_delay};
 use crate::{Message, Recipient, tally};
 
 /// F5: since when the oldest uncommitted work of each kind has been pending.
@@ -45,9 +45,17 @@ pub(super) struct Complaints {
     repeat_at: BTreeMap<ComplaintCause, Duration>,
     /// The time and committed height since which the sequencer has had a slow disk or slow links.
     slow_since: Option<(Duration, Height)>,
+    /// The delay with which the sequencer was elected, if it declared itself slow.
+    elected_delay: Duration,
+    /// The arrival of the sequencer's last message when its speed was last evaluated.
+    evaluated_until: Duration,
 }
 
 impl Complaints {
+    pub fn new(chain: &Chain) -> Self {
+        Self { elected_delay: find_elected_delay(chain).unwrap_or_default(), ..Self::default() }
+    }
+
     pub fn insert(
         &mut self,
         env: &mut Environment,
@@ -96,9 +104,14 @@ impl Complaints {
         let (env, height) = (&context.env, context.chain.get_height());
         let since = self.slow_since.unwrap_or((env.get_time(), height));
         let committed = context.chain.get_committed();
-        let is_slow =
-            is_peer_slow(env, sequencer) && can_replace_slow_sequencer(committed, sequencer);
-        self.slow_since = is_slow.then_some(since);
+        let heard_at = env.peers.get_heard_at(sequencer);
+        if std::mem::replace(&mut self.evaluated_until, heard_at) < heard_at {
+            // An unchanged cluster would only repeat its election.
+            let is_slow = find_slow_peer_delay(env, sequencer)
+                .is_some_and(|delay| delay > 2 * self.elected_delay)
+                && can_replace_slow_sequencer(committed, sequencer);
+            self.slow_since = is_slow.then_some(since);
+        }
         self.slow_since.is_some_and(|(time, start_height)| {
             time + SLOW_DISK_TIMEOUT <= env.get_time()
                 && start_height.0 + SLOW_DISK_BLOCK_COUNT <= height.0

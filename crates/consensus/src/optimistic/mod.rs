@@ -45,19 +45,19 @@ pub(crate) struct Optimistic {
 }
 
 impl Optimistic {
-    pub fn new(epoch: Epoch, sequencer: ValidatorIndex, started_at: Duration) -> Self {
+    pub fn new(Context { env, chain, .. }: &Context, sequencer: ValidatorIndex) -> Self {
         Self {
-            epoch,
+            epoch: chain.get_committed().epoch,
             sequencer,
             proposals: BTreeMap::new(),
             proposed_tips: BTreeMap::new(),
             accept_votes: Tally::default(),
             commit_votes: Tally::default(),
             routing: VoteRouting::default(),
-            started_at,
+            started_at: env.get_time(),
             pending_work: PendingWork::default(),
             own_sequencer: Sequencer::default(),
-            complaints: Complaints::default(),
+            complaints: Complaints::new(chain),
             abort: None,
         }
     }

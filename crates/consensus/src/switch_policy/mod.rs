@@ -30,13 +30,13 @@ pub(crate) use self::observation::Observation;
 use self::own_ledger::{OwnLedger, RereadCauses};
 use self::seal::is_min_duration_over;
 pub(crate) use self::seal::is_seal_acceptable;
-pub(crate) use self::sequencer_choice::can_replace_slow_sequencer;
 use self::sequencer_choice::choose_sequencer;
+pub(crate) use self::sequencer_choice::{can_replace_slow_sequencer, find_elected_delay};
 pub(crate) use self::set_change::build_set_change;
 use self::suspicion::Suspicions;
 use crate::chain::Chain;
 use crate::dissemination::Environment;
-use crate::dissemination::peers::is_own_candidacy_slow;
+use crate::dissemination::peers::find_slow_candidacy_delay;
 use crate::policy::CHECK_LEAD_TIME;
 use crate::reindexing::IndexMap;
 use crate::{DamageReport, Message, Recipient};
@@ -290,15 +290,16 @@ impl SwitchPolicy {
             && !self.has_objection(committed);
         // S5: a slow disk delays every vote as a long link does.
         let sync_duration = env.backlog.get_sync_duration(env.get_time());
-        let disk_delay = sync_duration * u32::from(env.timing.is_disk_slow(sync_duration));
+        let disk_delay =
+            sync_duration * u32::from(env.timing.is_disk_slow(&env.peers, sync_duration));
         let round_trips = env
             .get_committee()
             .iter_validators()
             .map(|peer| env.peers.get_round_trip(peer) + disk_delay);
-        statement.round_trips_ms =
-            round_trips.map(|time| time.as_millis().try_into().unwrap_or(u16::MAX)).collect();
+        let saturate_ms = |time: Duration| time.as_millis().try_into().unwrap_or(u16::MAX);
+        statement.round_trips_ms = round_trips.map(saturate_ms).collect();
         statement.round_trips_ms[env.config.own_index.as_usize()] =
-            is_own_candidacy_slow(env).into();
+            find_slow_candidacy_delay(env).map_or(0, saturate_ms);
         self.own_match = Some(statement.clone());
         let signed = env.sign(statement);
         env.send(Recipient::All, Message::Match(signed.clone()));

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use kiravale_types::{ChainState, Committee, LedgerMatch, Signed, ValidatorIndex};
+use kiravale_types::encoding::decode;
+use kiravale_types::{ChainState, Committee, LedgerMatch, Seal, Signed, ValidatorIndex};
 
+use crate::chain::Chain;
 use crate::dissemination::peers::{is_round_trip_slow, select_lowest};
 
 /// Chooses among the validators with the fewest convictions, then that are not slow, then with the
@@ -20,16 +22,25 @@ pub(super) fn choose_sequencer(
         find_slow_candidates(&round_trips, committee.get_quorum(), committee.get_fault_limit());
     let get_rank = |&candidate: &usize| {
         let latency = predict_latency(&round_trips, candidate, committee.get_quorum());
-        let is_slow = has_slow_links[candidate] || is_declared_slow(&matches[candidate]);
+        let is_slow =
+            has_slow_links[candidate] || !get_declared_delay(&matches[candidate]).is_zero();
         (get_precedence(parent, matches[candidate].signer, is_slow), latency)
     };
     matches[(0..size).min_by_key(get_rank).expect("a seal has a quorum of statements")].signer
 }
 
-/// Returns whether the signer expects that A1 would replace it, which its round trip to itself states.
-/// A false denial does not prevent that replacement.
-fn is_declared_slow(statement: &Signed<LedgerMatch>) -> bool {
-    statement.body.round_trips_ms.get(statement.signer.as_usize()).is_some_and(|&ms| ms > 0)
+/// Returns the delay with which the signer declares itself slow, or zero. Its round trip to itself states
+/// that. A false denial does not prevent its replacement (A1).
+fn get_declared_delay(statement: &Signed<LedgerMatch>) -> Duration {
+    let delay_ms = statement.body.round_trips_ms.get(statement.signer.as_usize());
+    Duration::from_millis(delay_ms.map_or(0, |&ms| ms.into()))
+}
+
+/// A1: returns the delay that the sequencer declared in the seal that elected it, if that block is held.
+pub(crate) fn find_elected_delay(chain: &Chain) -> Option<Duration> {
+    let block = chain.tree.get_block(&chain.get_committed().epoch_start_head)?;
+    let seal: Seal = decode(block.inputs.system_entry.as_ref()?.get_payload()).ok()?;
+    seal.matches.iter().find(|it| it.signer == seal.sequencer).map(get_declared_delay)
 }
 
 /// A1: returns whether [`choose_sequencer`] would prefer another validator to a slow `sequencer`, if that

@@ -153,9 +153,8 @@ fn validators_whose_builds_are_all_slow_commit_after_idle_periods() {
     }
 }
 
-/// Open bug (S5): the candidate's threshold includes its own round trip, which exceeds that of its peers.
+/// S5: the candidate's own round trip exceeds that of its peers.
 #[test]
-#[should_panic(expected = "the elected sequencer was replaced")]
 fn rolling_restart_elects_no_distant_sequencer_that_is_replaced_for_its_disk() {
     run_with_settings(
         4,

@@ -10,7 +10,9 @@ use kiravale_types::{Height, Timestamp, ValidatorIndex, ValidatorSet};
 
 use self::round_trips::RoundTrips;
 pub(crate) use self::round_trips::{compute_median, select_lowest};
-pub(crate) use self::slowness::{is_own_candidacy_slow, is_peer_slow, is_round_trip_slow};
+pub(crate) use self::slowness::{
+    find_slow_candidacy_delay, find_slow_peer_delay, is_round_trip_slow,
+};
 pub(crate) use self::timing::Timing;
 use crate::policy::{
     DEFAULT_ROUND_TRIP, DOWNLOAD_SILENCE_TIMEOUT, PACED_VALIDATOR_COUNT, ROUND_TRIP_REPORT_INTERVAL,
@@ -321,6 +323,11 @@ impl Peers {
         let old_arrivals =
             arrivals.filter(|&time| time + DOWNLOAD_SILENCE_TIMEOUT < self.refreshed_at);
         self.peers.len() - old_arrivals.count() < self.quorum
+    }
+
+    /// Returns whether a quorum has been alive for so long that a stalled peer is not a fault of the own links.
+    pub fn has_stable_quorum(&self) -> bool {
+        self.quorum_since.is_some_and(|it| it + self.parameters.stall_timeout <= self.refreshed_at)
     }
 
     pub fn get_quorum_since(&self) -> Option<Duration> {

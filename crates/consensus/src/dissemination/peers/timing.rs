@@ -72,9 +72,12 @@ impl Timing {
     }
 
     /// A1, S5: returns whether a sequencer with `sync_duration` would be slower than BFT mode.
-    pub fn is_disk_slow(&self, sync_duration: Duration) -> bool {
-        sync_duration
-            > 2 * self.quorum_sync_duration + self.quorum_round_trip / 2 + SLOW_DISK_MARGIN
+    /// The round trip is the one that a quorum reports, so a candidate and its peers apply one threshold.
+    pub fn is_disk_slow(&self, peers: &Peers, sync_duration: Duration) -> bool {
+        let round_trip = peers
+            .find_common_round_trip(Peers::get_current_quorum_round_trip)
+            .unwrap_or(self.quorum_round_trip);
+        sync_duration > 2 * self.quorum_sync_duration + round_trip / 2 + SLOW_DISK_MARGIN
     }
 
     /// Without a quorum, the times that depend on its round trip stay as they are.

@@ -261,9 +261,8 @@ fn run_with_ready_peers(script: impl Fn(&mut Script, [NodeId; 4]) -> Outcome) {
     );
 }
 
-/// Open bug (A1, S5): a complaint assumes that the other candidate without a conviction is fast.
+/// A1, S5: the other candidate without a conviction is as slow.
 #[test]
-#[should_panic(expected = "the elected sequencer was replaced")]
 fn slow_validators_do_not_replace_each_other_if_all_fast_ones_have_convictions() {
     // S4: each abort doubles the minimum duration of the BFT epoch.
     let wait_for_seal = |script: &mut Script| {
