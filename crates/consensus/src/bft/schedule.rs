@@ -7,6 +7,7 @@ use kiravale_types::{
 };
 
 use crate::Status;
+use crate::dissemination::peers::Peers;
 use crate::policy::{BASE_SKIP_DURATION, MAX_SKIP_DURATION};
 
 use super::TermLength;
@@ -64,6 +65,22 @@ impl LeaderSchedule {
             max_skipped_count: committee.get_fault_limit(),
             terms,
         }
+    }
+
+    /// Returns the leader of `view`, or if that is stalled (A1), the next one that is not. A stall has
+    /// lasted for seconds, so voters rarely disagree on it, and then lose one term.
+    pub fn find_live_leader(
+        &self,
+        peers: &Peers,
+        parent: &ChainState,
+        view: View,
+    ) -> ValidatorIndex {
+        let views =
+            std::iter::successors(Some(view), |&it| Some(self.terms.get_last_view(it).next()));
+        (views.take(self.max_skipped_count + 1).map(|it| self.get_leader(parent, it)))
+            .find(|&it| !peers.is_stalled(it) || peers.get_successor(it).is_some())
+            .filter(|_| peers.has_stable_quorum())
+            .unwrap_or_else(|| self.get_leader(parent, view))
     }
 
     /// Returns the leader of `view`. `parent` is the state that its proposal extends, on which
