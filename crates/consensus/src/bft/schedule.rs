@@ -67,8 +67,8 @@ impl LeaderSchedule {
         }
     }
 
-    /// Returns the leader of `view`, or if that is stalled (A1), the next one that is not. A stall has
-    /// lasted for seconds, so voters rarely disagree on it, and then lose one term.
+    /// Returns the leader of `view`, or if that is stalled (A1) or far behind (D5), the next one that is not.
+    /// Both last for seconds, so voters rarely disagree on it, and then lose one term.
     pub fn find_live_leader(
         &self,
         peers: &Peers,
@@ -78,7 +78,10 @@ impl LeaderSchedule {
         let views =
             std::iter::successors(Some(view), |&it| Some(self.terms.get_last_view(it).next()));
         (views.take(self.max_skipped_count + 1).map(|it| self.get_leader(parent, it)))
-            .find(|&it| !peers.is_stalled(it) || peers.get_successor(it).is_some())
+            .find(|&it| {
+                !(peers.is_stalled(it) || peers.is_far_behind(it))
+                    || peers.get_successor(it).is_some()
+            })
             .filter(|_| peers.has_stable_quorum())
             .unwrap_or_else(|| self.get_leader(parent, view))
     }

@@ -63,6 +63,8 @@ impl HolderSelector {
             _ => (None, None, self.weak_quorum),
         };
         let mut holders = peers.sort_by_distance(candidates);
+        // D5: a background fetch would take bandwidth from that holder's download.
+        holders.retain(|&it| !(matches!(item, FetchItem::Batch(_)) && peers.is_far_behind(it)));
         holders.sort_by_key(|&holder| {
             let (penalty, is_owner) = (self.get_penalty(holder, now), Some(holder) == owner);
             let is_usable = peers.get_alive().contains(holder) && !peers.is_ignored(holder);
