@@ -6,7 +6,6 @@ use std::sync::Arc;
 use kiravale_kernel::Verified;
 use kiravale_types::{
     Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, ValidatorSet,
-    VoteKind,
 };
 
 use super::Validator;
@@ -154,23 +153,13 @@ impl Validator {
         let is_set_retired = self.context.chain.get_committed().is_set_retired;
         let Some(epoch) = message.get_epoch().filter(|_| !is_set_retired) else { return };
         match epoch.cmp(&self.instance.get_summary().epoch) {
-            Ordering::Less => self.count_late_commit_vote(&message),
+            Ordering::Less => {
+                if let Some(aborted) = &mut self.pending_abort {
+                    aborted.handle_late_message(&mut self.context, from, &message);
+                }
+            }
             Ordering::Equal => self.instance.handle_message(&mut self.context, from, message),
             Ordering::Greater => self.deferred.insert(epoch, from, message),
-        }
-    }
-
-    /// O3: blocks whose commit votes were sent before the abort need not wait for the handover.
-    fn count_late_commit_vote(&mut self, message: &Message) {
-        let Context { env, chain, .. } = &mut self.context;
-        if let (Message::Vote(vote), Some((_, votes))) = (message, &mut self.pending_abort)
-            && (vote.body.kind, vote.body.epoch) == (VoteKind::Commit, chain.get_committed().epoch)
-            && chain.tree.is_within_depth(Height(vote.body.round))
-            && votes.insert(vote)
-            && let quorum = env.get_committee().get_quorum()
-            && let Some(certificate) = votes.certify(env, vote.body.round, quorum)
-        {
-            chain.insert_certificate(env, certificate);
         }
     }
 

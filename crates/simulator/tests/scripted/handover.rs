@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kiravale_consensus::{AbortHistory, Message, Parameters, Phase};
-use kiravale_simulator::{NodeId, Packet, Violation};
+use kiravale_simulator::{NodeId, Packet, Verdict, Violation};
 use kiravale_types::{Epoch, Height, Timestamp, VoteKind};
 
 use crate::script::{
@@ -279,4 +279,28 @@ fn require_history_rejection(
     script.kill_node(z);
     script.deliver_all();
     script.require_progress(&[a, b, c])
+}
+
+/// K371: `late` aborts before the proposal of a block arrives that the others accept.
+#[test]
+fn handover_fetches_no_block_whose_proposal_arrived_after_the_abort() {
+    run_optimistic(|script| {
+        let [late, a, b, sequencer] = script.assign_roles();
+        script.filter_packets(move |packet| match packet.get_message() {
+            Some(Message::OptimisticProposal(_)) if packet.destination == late => Verdict::Hold,
+            Some(Message::AbortHistory(_)) => Verdict::Hold,
+            Some(Message::Vote(_)) => Verdict::Drop,
+            _ => Verdict::Deliver,
+        });
+        let epoch = script.read_state(a).epoch;
+        let key = script.submit_new_request(a).get_key();
+        script.wait_for_votes(&[a, b], VoteKind::Accept, epoch)?;
+        script.inject_abort(a);
+        script.wait_for_votes(&[late, a, b, sequencer], VoteKind::Abort, epoch)?;
+        script.drop_packets(|it| matches!(it.get_message(), Some(Message::Block(_))));
+        script.release_packets(|_| true);
+        script.wait_until("`late` commits", |it| it.find_position(late, &key).is_some())?;
+        assert_eq!(script.count_branch("caught_up"), 0);
+        Ok(())
+    });
 }
