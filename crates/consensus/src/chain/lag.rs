@@ -9,7 +9,7 @@ use crate::Heartbeat;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR};
+use crate::policy::{LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR};
 
 /// Returns the stage that follows the current one. `head` is the committed header.
 pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -> SyncStage {
@@ -17,7 +17,8 @@ pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -
     let stall_timeout = env.config.parameters.stall_timeout;
     let max_live_lag = stall_timeout / if stage == SyncStage::Live && is_voting { 1 } else { 2 };
     // An import lowers the lag only for a moment, unless the live path continues from it.
-    let is_download_pending = stage != SyncStage::Live && env.fetcher.selector.is_downloading;
+    let is_download_pending =
+        stage != SyncStage::Live && lag > LIVE_PATH_TIMEOUT && env.fetcher.selector.is_downloading;
     if lag <= max_live_lag + env.timing.get_excess_round_trip() && !is_download_pending {
         return SyncStage::Live;
     }
