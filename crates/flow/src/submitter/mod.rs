@@ -27,6 +27,7 @@ mod survey;
 mod upload_window;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
@@ -44,6 +45,11 @@ use crate::{ClientMessage, Credit, Demand, RefusalCause, Reply, StatusReport};
 /// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
+/// A busy client collects new requests for this fraction of their latency.
+const BATCH_LATENCY_DIVISOR: u32 = 32;
+/// A timer cannot measure less.
+const BATCH_INTERVAL: RangeInclusive<Duration> =
+    Duration::from_millis(1)..=Duration::from_millis(5);
 /// The most expired requests whose outcomes are queried at once.
 const MAX_EXPIRY_QUERY_COUNT: usize = 1024;
 
@@ -140,6 +146,16 @@ impl<T: PendingRequest> Submitter<T> {
     /// Queues `request` behind all earlier ones.
     pub fn push_request(&mut self, request: T) {
         self.queue.push_request(request);
+    }
+
+    /// Returns how long the driver should collect further requests before it pushes them, because a
+    /// packet costs both ends more than a request does. It is `None` unless the rate of the pending
+    /// requests predicts another one in that time.
+    pub fn get_batch_interval(&self, now: Duration) -> Option<Duration> {
+        let latency = now - self.queue.get_queue_time(self.queue.get_first_sequence()?)?;
+        let interval = (latency / BATCH_LATENCY_DIVISOR).min(*BATCH_INTERVAL.end());
+        let arrival_interval = latency / self.queue.iter_requests().len() as u32;
+        (interval >= arrival_interval.max(*BATCH_INTERVAL.start())).then_some(interval)
     }
 
     /// Returns the request that was sent with `tag`, if it is still pending.

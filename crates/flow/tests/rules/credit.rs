@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::model::Model;
+use crate::model::{Model, Request, create_submitter};
 
 fn count_delayed_uploads(model: &Model, since: Duration) -> usize {
     let requests = model.requests.iter().filter(|it| it.submitted_at >= since);
@@ -87,4 +87,23 @@ fn pause_of_a_mode_switch_costs_no_hedge_no_survey_and_no_grant() {
     model.drain_requests();
     assert_eq!(count_delayed_uploads(&model, Duration::ZERO), 0);
     assert_eq!((model.get_upload_count(), model.status_query_count), (model.requests.len(), 0));
+}
+
+#[test]
+fn only_a_client_that_expects_further_requests_collects_them() {
+    let get_interval_ms = |request_count, latency_ms| {
+        let mut submitter = create_submitter(0, 4, 0);
+        (0..request_count)
+            .for_each(|index| submitter.push_request(Request { index, byte_count: 700 }));
+        submitter.poll_actions(Duration::ZERO, kiravale_types::Timestamp(0));
+        submitter.get_batch_interval(Duration::from_millis(latency_ms)).map(|it| it.as_millis())
+    };
+    assert_eq!(
+        [0, 1, 31, 32].map(|count| get_interval_ms(count, 128)),
+        [None, None, None, Some(4)]
+    );
+    assert_eq!(
+        [10, 64, 3000].map(|time_ms| get_interval_ms(1000, time_ms)),
+        [None, Some(2), Some(5)]
+    );
 }
