@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply};
+use kiravale_flow::{Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply, Submitter};
 use kiravale_types::status::{PeerStatus, Status};
 use kiravale_types::{Timestamp, ValidatorIndex};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -150,4 +150,31 @@ fn new_connections_back_off_without_a_quorum_and_requests_resume_with_it() {
         let (_, time_ms) = submit_without_quorum(seed, |validator, _| validator >= 10);
         assert!(time_ms < 1000, "the client left the minority after {time_ms} ms");
     }
+}
+
+#[test]
+fn admitted_requests_leave_a_validator_without_a_quorum_once_another_certifies() {
+    let (mut submitter, now) = (create_submitter(0, 4, 0), Duration::ZERO);
+    let poll_uploads = |submitter: &mut Submitter<Request>| {
+        let actions = submitter.poll_actions(now, Timestamp(0)).into_iter();
+        Vec::from_iter(actions.filter_map(|action| match action {
+            Action::Send(validator, ClientMessage::Request { tag }) => Some((validator, tag)),
+            _ => None,
+        }))
+    };
+    (0..2).for_each(|index| submitter.push_request(Request { index, byte_count: 700 }));
+    let (home, tag) = poll_uploads(&mut submitter)[1];
+    let (cause, alternatives) = (RefusalCause::NoQuorum, Vec::new());
+    submitter.handle_reply(
+        home,
+        tag,
+        Reply::Refused { cause, retry_after: now, alternatives },
+        now,
+    );
+    let [(other, tag)] = poll_uploads(&mut submitter)[..] else { panic!("expected one upload") };
+    submitter.handle_reply(other, tag, Reply::Recorded, now).unwrap();
+    let [(validator, tag)] = poll_uploads(&mut submitter)[..] else {
+        panic!("expected one upload")
+    };
+    assert_eq!((validator, submitter.get_request(tag).unwrap().index), (other, 0));
 }
