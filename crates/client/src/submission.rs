@@ -172,29 +172,45 @@ impl SubmissionTask {
     pub async fn run(mut self, mut jobs: mpsc::UnboundedReceiver<Job>) {
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         let (mut is_timer_set, mut is_client_alive) = (false, true);
+        // Until then new jobs stay in `jobs`, and do not wake this task.
+        let mut batch_deadline = None;
         let mut set_probes = FuturesUnordered::new();
         let mut probe_timer = interval(SET_PROBE_INTERVAL);
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while is_client_alive || self.submitter.iter_requests().any(Job::is_awaited) {
             let has_requests = self.submitter.iter_requests().next().is_some();
+            let mut has_new_jobs = false;
             tokio::select! {
                 biased;
                 () = &mut timer, if is_timer_set => is_timer_set = false,
                 _ = probe_timer.tick(), if has_requests => set_probes.extend(self.build_set_probe()),
                 Some(()) = set_probes.next() => {}
                 event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
-                job = jobs.recv(), if is_client_alive => match job {
-                    Some(job) => self.push_job(job),
+                job = jobs.recv(), if is_client_alive && batch_deadline.is_none() => match job {
+                    Some(job) => {
+                        has_new_jobs = true;
+                        self.push_job(job);
+                    }
                     None => is_client_alive = false,
                 },
             }
             self.follow_set_change();
             let now = self.clock_origin.elapsed();
+            if batch_deadline.take_if(|deadline| *deadline <= now).is_some() {
+                for _ in 0..jobs.len() {
+                    has_new_jobs = true;
+                    jobs.try_recv().into_iter().for_each(|job| self.push_job(job));
+                }
+            }
             let actions = self.submitter.poll_actions(now, Timestamp::read_system_clock());
+            if has_new_jobs {
+                batch_deadline = self.submitter.get_batch_interval(now).map(|it| now + it);
+            }
             self.update_standby();
             actions.into_iter().for_each(|action| self.perform_action(action));
             // A timer that fires early is harmless, so it is reset only to an earlier time.
-            if let Some(deadline) = self.submitter.get_deadline(now)
+            if let Some(deadline) =
+                self.submitter.get_deadline(now).into_iter().chain(batch_deadline).min()
                 && (!is_timer_set || self.clock_origin + deadline < timer.deadline())
             {
                 timer.as_mut().reset(self.clock_origin + deadline);
