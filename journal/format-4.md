@@ -27,9 +27,8 @@ new member has no id until its seal, so links name a candidate by its key.
 
 | Space | New values |
 |---|---|
-| Envelope version | 2: with stream updates |
+| Envelope version | 3: with stream updates. 2 is the tag of a hint |
 | Entry kind | 134 `rejection` |
-| Leaf prefix | 0x03: a record with updates. 0x04: a rejection. 0x02 is taken by served leaves |
 | Batch version | 2: `owner` is a `MemberId` |
 | Governance entry | 5 cancel, 6 stage protocol |
 | Governance action | 13 add validator with a proof, 14 activate protocol, 15 set quota, 16 register encryption key, 17 register client with attributes, 18 reassign stream |
@@ -73,26 +72,7 @@ A false response may accuse an auditor's key, so that it covers replicas.
 
 ## Streams
 
-```
-name_key  = the Ed25519 key with the seed hash("kiravale/stream-name/v1", ledger_id || name: string)
-stream_id = hash("kiravale/stream-id/v1", ledger_id || owner: option<u16> || public name_key)
-```
-
-| Structure | Fields |
-|---|---|
-| envelope, version 2 | The fields of version 1, a `u8` count from 1 to 8, and the updates in increasing order of `stream_id`. Signed under `kiravale/request/v2` |
-| update | `owner: option<u16>`, public `name_key`, `expected_version: option<u64>`, `next_writers: option<writers>`, `name_proof: option<signature>` |
-| writers | 0 `nobody`, 1 `anyone`, 2 members: `list<u16>`, 1 to 16 |
-| name proof | The name key's signature of `statement("kiravale/stream-creation/v1", member: u16 \|\| request_id)`. Creating an unowned stream needs it |
-| rejection | The signed envelope, `update_index: u8`, reason (0 version, 1 writer, 2 owner), and the stream's `version: u64`, `last_position: option<u64>`, `last_writer: option<u16>` |
-
-```
-leaf of a record with updates = SHA-256(0x03 || height || timestamp || envelope || signature || one resulting version: u64 per update)
-leaf of a rejection           = SHA-256(0x04 || height || timestamp || rejection)
-```
-
-Stored blocks, archives (version 2) and certificates (version 3) carry the bytes after the timestamp, and then the payload if there is one.
-A stream proof is the JSON object `{version: 1, name, owner, entries: [certificate], receipts: [signed receipt], set_changes}`.
+`docs/formats.md` has the formats, and `journal/streams.md` says where and why they depart from this plan.
 
 ## Compact certificates
 

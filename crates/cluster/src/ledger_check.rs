@@ -49,7 +49,9 @@ fn scan_ledger(
     let mut record_count = 0;
     for block in LedgerScanner::open(&path, committee.clone())? {
         let block = block?;
-        for entry in block.iter_entries().filter(|entry| !entry.request.get_kind().is_system()) {
+        for entry in
+            block.iter_entries().filter(|entry| !entry.request.get_envelope_kind().is_system())
+        {
             let is_expected = expected_entries.get(&entry.position) == Some(&&entry);
             ensure!(
                 is_expected,

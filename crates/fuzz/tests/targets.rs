@@ -29,6 +29,7 @@ define_tests! {
     message: 50_000,
     genesis_file: 1000,
     certificate_file: 5000,
+    stream_proof: 3000,
     evidence: 5000,
     key_file: 3000,
     config_file: 10_000,

@@ -1,6 +1,6 @@
 """Read receipts: what a validator signs for each read response, and how that is judged."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated, Self
 from uuid import UUID
 
@@ -178,7 +178,7 @@ class _OmittedEntryCodec(Codec):
     def read_value(self, reader: ByteReader) -> OmittedEntry:
         start = self._start_codec.read_value(reader)
         outcome = OUTCOME_CODEC.read_value(reader) if start[3].streams else None
-        return OmittedEntry(*(*start, *self._end_codec.read_value(reader), outcome))
+        return replace(OmittedEntry(*start, *self._end_codec.read_value(reader)), outcome=outcome)
 
     def encode_value(self, value: OmittedEntry) -> bytes:
         start = (value.position, value.height, value.timestamp, value.envelope, value.signature)

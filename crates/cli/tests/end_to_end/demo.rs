@@ -16,7 +16,9 @@ fn demo_switches_both_ways_and_leaves_a_valid_certificate() {
     workspace.write_file("out/certificate.json", "{}");
 
     let output = workspace.run_command("demo --output-directory out");
-    for step in ["after the kill", "after the restart", "Verified all 31 ledgers"] {
+    for step in
+        ["One is rejected", "after the kill", "after the restart", "Verified all 31 ledgers"]
+    {
         assert_contains(&output, step);
     }
     assert_eq!(workspace.find_processes(), []);

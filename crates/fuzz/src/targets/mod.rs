@@ -10,6 +10,7 @@ mod http;
 mod ledger;
 mod record_file;
 mod session;
+mod stream_proof;
 mod trade_index;
 mod validator;
 mod vote_log;
@@ -24,6 +25,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "message" => Box::new(formats::MessageTarget),
         "genesis_file" => Box::new(formats::GenesisTarget),
         "certificate_file" => Box::new(formats::CertificateTarget),
+        "stream_proof" => Box::new(stream_proof::StreamProofTarget::new()),
         "evidence" => Box::new(evidence::EvidenceTarget),
         "governance_entry" => Box::new(governance::GovernanceEntryTarget::new()),
         "validator_sets_file" => Box::new(governance::HistoryFileTarget::new()),

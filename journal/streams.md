@@ -1,0 +1,45 @@
+# Streams: records with conditions
+
+**Problem.** Two banks that released one payment both got a certificate, also after a linearizable check. `docs/streams.md` describes the
+solution, and R6 the rule. This entry has the choices.
+
+## Formats
+
+| The plan in `format-4.md` | Built | Why |
+|---|---|---|
+| Envelope version 2 | 3 | The byte 2 starts a hint in batches and in released vote logs |
+| Leaf prefixes 0x03 and 0x04 | 0x00 | Stock RFC 6962 verifiers check `checkpoint` proofs. The version byte and the outcome in the leaf separate the forms |
+| Certificate version 3, archive version 2 | Unchanged | A reader of 0.3.0 already fails at the envelope |
+| A record has its resulting versions | Also its member, the previous position and the previous writers | See below |
+| The name proof signs the member | The client key | It then needs no state, so the verification threads batch it. The builder has one thread |
+| A missing name proof rejects | It is malformed | One reason fewer |
+| A proof has `owner` | It has `head`; `name` has the owner | The receipts must end at one certified position |
+
+The three additional fields take about 22 bytes per record, and replace three mechanisms:
+
+- Importing a block writes stream state without reading any. Catch-up, restore and recovery share the code that appends a built block.
+- The history of a stream is a linked list, so it needs no second index.
+- A subscriber verifies from one entry whether it matches a filter by writer.
+
+In JSON a rejection has no top-level `envelope`, and both SDKs give it the kind `rejection`. Otherwise a program that selects on
+`envelope.kind` would count a rejected release as a payment.
+
+## State
+
+Stream states are a second record type in the runs of the request index. They are in the same list and checkpoint, so the MACs, nonces, scrub and
+rebuild apply unchanged. A stream may be in several runs. Tiers merge runs that are not adjacent in time, so each run stores its highest position,
+and a look-up stops at the first run that cannot be newer. A merge counts the distinct streams in a first pass, because the layout depends on that number.
+
+## Lane order
+
+A plain rotation lets lane 1 precede lane 2 in 30 of 31 blocks. Reversing every second block makes each pair even.
+
+## Pipelining
+
+Updates use the chains of ordered mode, keyed by their first call, so links, retries after a restart and withdrawal exist once. An update that expects
+no later version than the pending one is not linked: two callers of one client that compete each get a certified outcome.
+
+## Not built
+
+A quorum cannot reassign a stream yet. Action 18 would make a governance entry a version, which has no place for the previous position.
+The simpler design is a grant in the registry, with which an ordinary record of the new writer passes the writer check.
