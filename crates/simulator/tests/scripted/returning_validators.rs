@@ -72,6 +72,27 @@ fn validator_that_is_far_behind_exchanges_no_batch_fetch_or_announcement() {
 }
 
 #[test]
+fn validator_names_a_successor_only_while_it_is_behind() {
+    run_bft(|script| {
+        let [returning, ..] = script.assign_roles();
+        run_outage(script, returning)?;
+        let packets = record_packets(script, |_| Verdict::Deliver);
+        script.wait_until("it admits clients", |it| it.read_status(returning).refusal.is_none())?;
+        script.run_for_ms(300)?;
+        let has_successor = |packet: &Packet| match packet.get_message() {
+            Some(Message::Heartbeat(it)) if packet.source == returning => {
+                Some(it.successor.is_some())
+            }
+            _ => None,
+        };
+        let mut states: Vec<_> = packets.take().iter().filter_map(has_successor).collect();
+        states.dedup();
+        assert_eq!(states, [false, true, false]);
+        script.drain_clients()
+    });
+}
+
+#[test]
 fn quorum_commits_with_a_validator_that_has_just_returned() {
     run_bft(|script| {
         let [returning, failed, a, b] = script.assign_roles();
