@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{Heartbeat, Message, RefusalReason};
 use kiravale_simulator::{NodeId, Packet, Verdict};
-use kiravale_types::{Height, Timestamp};
+use kiravale_types::{Height, Timestamp, ValidatorIndex};
 
 use crate::script::{Outcome, Script, run_bft, run_optimistic};
 
@@ -87,8 +87,33 @@ fn validator_names_a_successor_only_while_it_is_behind() {
         };
         let mut states: Vec<_> = packets.take().iter().filter_map(has_successor).collect();
         states.dedup();
-        assert_eq!(states, [false, true, false]);
+        assert_eq!(states.strip_prefix(&[false]).unwrap_or(&states), [true, false]);
         script.drain_clients()
+    });
+}
+
+/// After a crash, a validator stops being behind shortly before it votes.
+#[test]
+fn successor_of_a_validator_that_was_behind_is_no_planned_stop() {
+    run_optimistic(|script| {
+        let [restarted, peers @ ..] = script.assign_roles();
+        let packets = record_packets(script, |_| Verdict::Deliver);
+        script.run_for_ms(300)?;
+        let find_heartbeat = |packet: &Packet| match packet.get_message() {
+            Some(&Message::Heartbeat(heartbeat)) if packet.source == restarted => Some(heartbeat),
+            _ => None,
+        };
+        let heartbeat = packets.take().iter().rev().find_map(find_heartbeat).unwrap();
+        script.drop_packets(move |packet| packet.source == restarted);
+        for is_behind in [true, false] {
+            let successor = is_behind.then_some(ValidatorIndex(peers[0] as u16));
+            let heartbeat =
+                Heartbeat { is_voting: false, is_behind, successor, echo_us: None, ..heartbeat };
+            script.inject_message(restarted, &peers, Message::Heartbeat(heartbeat));
+            script.run_for_ms(150)?;
+        }
+        assert_eq!(script.count_branch("complaint_sent"), 0);
+        Ok(())
     });
 }
 

@@ -131,7 +131,10 @@ impl Peers {
     ) {
         let successor = heartbeat.successor.filter(|it| it.as_usize() < self.peers.len());
         let peer = &mut self.peers[from.as_usize()];
-        if heartbeat.is_voting || (heartbeat.is_behind && successor.is_some()) {
+        // A successor that outlasted `is_behind` would count as a planned stop (A4).
+        let was_behind = peer.heartbeat.is_some_and(|(previous, _)| previous.is_behind);
+        if heartbeat.is_voting || if heartbeat.is_behind { successor.is_some() } else { was_behind }
+        {
             peer.successor = successor;
         }
         let previous = peer.heartbeat.replace((heartbeat, now));
