@@ -1,10 +1,12 @@
 //! SHA-256 digests.
 
+use std::io;
+
 use borsh::BorshSerialize;
 use sha2::block_api::compress256;
 use sha2::{Digest as _, Sha256};
 
-use crate::encoding::{define_byte_array, encode};
+use crate::encoding::define_byte_array;
 
 /// The number of messages whose compressions alternate.
 const LANE_COUNT: usize = 4;
@@ -66,7 +68,22 @@ impl Digest {
 
     /// Hashes `domain`, a zero byte and the canonical encoding of `value`.
     pub fn hash_value<T: BorshSerialize + ?Sized>(domain: &str, value: &T) -> Self {
-        Self::hash_parts(&[domain.as_bytes(), &[0], &encode(value)])
+        let mut writer = HashWriter(Sha256::new_with_prefix(domain).chain_update([0]));
+        value.serialize(&mut writer).expect("hashing cannot fail");
+        Self(writer.0.finalize().into())
+    }
+}
+
+struct HashWriter(Sha256);
+
+impl io::Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::block_codec::{count_block_bytes, encode_prefix};
 use super::cache::compact_block;
 use super::certificates::StoredHead;
-use super::index::{MemberBounds, Memtable};
+use super::index::{MemberBounds, Memtable, compute_entry_keys};
 use super::scan::ScanStart;
 use super::shared::Shared;
 use crate::LedgerBlock;
@@ -138,11 +138,12 @@ impl Appender {
             shared.manifest.store_head(&head)?;
         }
         let cached: Vec<_> = blocks.iter().map(compact_block).collect();
+        let keys: Vec<_> = blocks.iter().map(|block| compute_entry_keys(&block.entries)).collect();
 
         let mut guard = shared.state.write();
         let state = &mut *guard;
-        for block in blocks {
-            state.active.append_block(block, &mut state.clients);
+        for (block, keys) in blocks.iter().zip(&keys) {
+            state.active.append_block(block, keys, &mut state.clients);
         }
         state.head = Some(head);
         state.chain_state = chain_state.clone();

@@ -13,7 +13,7 @@ use super::appender::MAX_MEMTABLE_INTERVALS;
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
 use super::fingerprints::SegmentFingerprints;
-use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables};
+use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables, compute_entry_keys};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
@@ -331,7 +331,7 @@ fn replay_blocks(
         }
         let mut guard = shared.state.write();
         let state = &mut *guard;
-        state.active.append_block(&block, &mut state.clients);
+        state.active.append_block(&block, &compute_entry_keys(&block.entries), &mut state.clients);
         let offsets = state.active.records.start_offset..state.active.records.end_offset;
         drop(guard);
         if offsets.end - offsets.start >= max_memtable_bytes {

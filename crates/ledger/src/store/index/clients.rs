@@ -6,6 +6,10 @@ use kiravale_types::{PublicKey, Registry, Request, RequestId, RequestKey};
 use super::IndexKey;
 use crate::IdQuery;
 use crate::key_table::KeyTable;
+use crate::prefetch::{CHUNK_LENGTH, prefetch_slices};
+
+/// The bytes of an envelope from its client key to the start of `after`.
+const KEY_OFFSETS: std::ops::Range<usize> = 33..128;
 
 /// A client and its highest request ids.
 pub type ClientRecord = (PublicKey, IdBounds);
@@ -23,6 +27,26 @@ pub struct IdBounds([u128; 2]);
 #[derive(Debug)]
 pub struct MemberBounds(Vec<IdBounds>);
 
+/// What the index takes from an entry.
+pub struct EntryKey {
+    client: PublicKey,
+    request_id: RequestId,
+    link_hash: [u8; 8],
+}
+
+/// Returns the key of each of `entries`. It is most of the work of indexing, and needs no lock.
+pub fn compute_entry_keys(entries: &[Request]) -> Vec<EntryKey> {
+    let mut keys = Vec::with_capacity(entries.len());
+    for entries in entries.chunks(CHUNK_LENGTH) {
+        prefetch_slices(entries.iter().map(|entry| &entry.as_bytes()[KEY_OFFSETS]));
+        keys.extend(entries.iter().map(|entry| {
+            let RequestKey { client, request_id } = entry.get_key();
+            EntryKey { client, request_id, link_hash: entry.compute_link().get_link_hash() }
+        }));
+    }
+    keys
+}
+
 impl ClientTable {
     pub fn new(records: Vec<ClientRecord>) -> Self {
         Self(KeyTable::new(records))
@@ -32,19 +56,16 @@ impl ClientTable {
         self.0.get_records()
     }
 
-    /// Inserts the keys of `entries` in order, and appends their index keys to `output`.
-    pub fn insert_keys(&mut self, entries: &[Request], output: &mut Vec<IndexKey>) {
-        let keys: Vec<_> = entries.iter().map(Request::get_key).collect();
+    /// Inserts `keys` in order, and appends their index keys to `output`.
+    pub fn insert_keys(&mut self, keys: &[EntryKey], output: &mut Vec<IndexKey>) {
         let numbers = self.0.find_numbers(keys.iter().map(|key| &key.client));
-        for ((number, key), entry) in numbers.into_iter().zip(keys).zip(entries) {
-            let RequestKey { client, request_id } = key;
+        for (number, &EntryKey { client, request_id, link_hash }) in numbers.into_iter().zip(keys) {
             // An earlier element of `keys` may have added the client.
             let client_number = (number.or_else(|| self.0.find_number(&client)))
                 .unwrap_or_else(|| self.0.append_record(client, IdBounds::default()));
             let (class, value) = classify_id(request_id);
             let bound = &mut self.0.get_value_mut(client_number).0[class];
             *bound = value.max(*bound);
-            let link_hash = entry.compute_link().get_link_hash();
             output.push(IndexKey { client_number, request_id, link_hash });
         }
     }

@@ -2,7 +2,7 @@
 
 use kiravale_types::{Position, RequestId};
 
-use super::{ClientTable, IdTimes, IndexKey, TableRecords};
+use super::{ClientTable, EntryKey, IdTimes, IndexKey, TableRecords};
 use crate::LedgerBlock;
 use crate::builder::StreamChanges;
 use crate::position_table::{PositionTable, ShortHash, ShortHasher};
@@ -33,13 +33,19 @@ impl Memtable {
         }
     }
 
-    pub fn append_block(&mut self, block: &LedgerBlock, clients: &mut ClientTable) {
+    /// `keys` are those of the entries of `block`.
+    pub fn append_block(
+        &mut self,
+        block: &LedgerBlock,
+        keys: &[EntryKey],
+        clients: &mut ClientTable,
+    ) {
         self.records.append_block(block);
         self.streams.extend(block.iter_stream_states());
         let mut position = block.get_first_position().0;
-        for entries in block.entries.chunks(CHUNK_LENGTH) {
+        for keys in keys.chunks(CHUNK_LENGTH) {
             let first_index = self.keys.len();
-            clients.insert_keys(entries, &mut self.keys);
+            clients.insert_keys(keys, &mut self.keys);
             let hashes: Vec<_> = self.keys[first_index..]
                 .iter()
                 .inspect(|key| self.id_times.insert_id(&key.request_id))

@@ -10,7 +10,7 @@ mod streams;
 mod tables;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use clients::{ClientRecord, ClientTable, MemberBounds};
+pub use clients::{ClientRecord, ClientTable, EntryKey, MemberBounds, compute_entry_keys};
 pub use id_times::IdTimes;
 use kiravale_types::{Height, RequestId, Timestamp};
 pub use memtable::Memtable;
