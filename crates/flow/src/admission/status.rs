@@ -6,7 +6,7 @@ use crate::RefusalCause;
 
 /// The most bytes, besides one request, between the queue and the core. The verification pool
 /// accepts as many of the smallest requests.
-pub const MAX_TRANSIT_BYTES: usize = 768 << 10;
+pub const MAX_TRANSIT_BYTES: usize = 3 << 20;
 
 /// The capacity of the validator's lane.
 #[derive(Debug, Clone, Copy)]
