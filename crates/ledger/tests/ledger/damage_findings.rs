@@ -14,7 +14,7 @@ const CERTIFICATE_RECORD_BYTES: usize = 4449;
 
 #[test]
 fn authentic_checkpoint_that_omits_a_run_is_rebuilt() {
-    const RUN_DESCRIPTOR_BYTES: usize = 41;
+    const RUN_DESCRIPTOR_BYTES: usize = 169;
     let (directory, blocks) = TestLedger::new(10).close_ledger();
     let path = directory.path().join("index/checkpoint");
     let mut bytes = fs::read(&path).unwrap();
