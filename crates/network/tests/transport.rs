@@ -309,13 +309,14 @@ async fn overflow_is_reported_when_sending_works_again() {
         first.transport.send(SECOND, Channel::Lane, "resent".into());
     };
     let mut frames = Vec::new();
+    let queue_frame_count = Channel::Lane.get_queue_limit_bytes() / frame.len();
     let receive = async {
-        while !frames.contains(&"resent".into()) {
+        // The last frame may pass those that a full socket has dropped, which must still arrive.
+        while !frames.contains(&"resent".into()) || frames.len() < queue_frame_count {
             frames.extend(second.receive_frames(FIRST, Channel::Lane).await);
         }
     };
     tokio::join!(resend, receive);
-    let queue_frame_count = Channel::Lane.get_queue_limit_bytes() / frame.len();
     assert!((queue_frame_count..frame_count).contains(&frames.len()), "{} frames", frames.len());
     assert!(first.connections.try_recv().is_err());
 }

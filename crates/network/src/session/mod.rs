@@ -15,7 +15,7 @@
 //! | Every 150 ms, with `announces_every_chunk` | It does so at once |
 //! | No datagram of the last two announced chunks arrives, or over 5% are lost | All chunks travel over TCP, and probes resume after a backoff |
 //! | The receiver's own socket overflows | It requests the lost chunks, but reports no loss and no blockage |
-//! | No probe is confirmed for 2 s, after [`Session::enable_warm_up`] | Padding opens TCP's congestion window, once |
+//! | No probe is confirmed for 2 s, or more is in flight than TCP's window would hold | Padding opens TCP's congestion window, once |
 //! | The window is full | The sender waits until the peer has consumed chunks |
 //!
 //! The fallback to TCP is the circuit breaker (RFC 8084): a congested path is handed over to BBR. It
@@ -46,6 +46,7 @@ pub use path_meter::{PathMeasurement, PathReport};
 pub use receiver::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
+pub use warm_up::PADDING_BYTES;
 pub use wire::{
     Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader,
     ProbeReceipt, Record, ShardHeader, SymbolHeader, TAG_BYTES, UDP_HEADER_BYTES,
@@ -72,6 +73,9 @@ pub struct SessionOptions {
     /// If set, the peer hears within 150 ms that chunks were sent, also on a path that has stopped
     /// carrying datagrams. Any reaction to feedback would take a round trip more.
     pub announces_every_chunk: bool,
+    /// If set, one unacknowledged chunk waits for the next keepalive or chunk in either direction, so
+    /// rare heartbeats need no packet besides their own. Both peers must have the same value.
+    pub defers_single_acknowledgement: bool,
     /// The kernel's MTU for the peer. Probes show whether the path carries that much.
     pub mtu: usize,
     /// The length of the IP and UDP headers.
@@ -87,6 +91,7 @@ pub struct Session {
     ticks_since_input: u32,
     round_trip: Duration,
     is_ping_due: bool,
+    is_padding_receipt_due: bool,
     unsent_standby: Option<bool>,
     unread_peer_standby: Option<bool>,
 }
@@ -97,6 +102,7 @@ impl SessionOptions {
         Self {
             window_bytes,
             announces_every_chunk: false,
+            defers_single_acknowledgement: false,
             mtu: ETHERNET_MTU,
             header_bytes: UDP_HEADER_BYTES,
         }
@@ -108,12 +114,13 @@ impl Session {
     pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         Self {
             sender: Sender::new(options, counters.clone()),
-            receiver: Receiver::new(options.window_bytes, counters.clone()),
+            receiver: Receiver::new(options, counters.clone()),
             counters,
             ticks_since_output: 0,
             ticks_since_input: 0,
             round_trip: Duration::ZERO,
             is_ping_due: false,
+            is_padding_receipt_due: false,
             unsent_standby: None,
             unread_peer_standby: None,
         }
@@ -177,26 +184,27 @@ impl Session {
         self.receiver.meter.record_sent_datagrams(output.lengths.len() - previous_count);
     }
 
-    /// Lets padding raise TCP's window to about `window_bytes` if UDP is blocked.
-    pub fn enable_warm_up(&mut self, window_bytes: usize) {
-        self.sender.warm_up = warm_up::WarmUp::new(window_bytes);
+    /// Lets padding raise TCP's window to about `window_bytes` if UDP is blocked. Otherwise it doubles the
+    /// window once per `round_interval`, as far as the chunks in flight would need it.
+    pub fn enable_warm_up(&mut self, window_bytes: usize, round_interval: Duration) {
+        self.sender.warm_up = warm_up::WarmUp::new(window_bytes, round_interval);
     }
 
-    /// Returns how much padding is due, while the window has room.
-    pub fn get_due_padding_bytes(&self) -> usize {
-        if self.has_capacity() && !self.is_using_datagrams() {
-            self.sender.warm_up.get_unsent_bytes()
-        } else {
-            0
-        }
+    /// Returns whether [`Session::send_padding`] has work.
+    pub fn is_padding_due(&self) -> bool {
+        self.sender.warm_up.needs_turn()
     }
 
-    /// Appends `padding`, which the peer's consumer must skip, to the stream if any is still due.
-    pub fn send_padding(&mut self, padding: Bytes) {
-        if self.get_due_padding_bytes() > 0 {
-            let sequence = self.sender.get_next_sequence();
-            self.sender.warm_up.record_padding(padding.len(), sequence);
-            self.send_chunk([padding], false, &mut Datagrams::default());
+    /// Lets [`Session::poll_record`] yield [`PADDING_BYTES`] of padding, if that is still due.
+    pub fn send_padding(&mut self) {
+        self.sender.warm_up.release_record();
+    }
+
+    /// Takes the input of another session with the same peer for an exchange of keepalives, unless this
+    /// one waits for something. A peer that disagrees sends a ping.
+    pub fn handle_peer_activity(&mut self) {
+        if self.sender.is_idle() && self.receiver.is_idle() {
+            (self.ticks_since_input, self.ticks_since_output) = (0, 0);
         }
     }
 
@@ -207,6 +215,8 @@ impl Session {
             self.receiver.take_status()
         } else if std::mem::take(&mut self.is_ping_due) {
             Record::Ping
+        } else if std::mem::take(&mut self.is_padding_receipt_due) {
+            Record::PaddingReceipt
         } else if let Some(is_standby) = self.unsent_standby.take() {
             Record::Standby { is_standby }
         } else {
@@ -297,6 +307,7 @@ impl Session {
             || self.sender.has_record()
             || self.unsent_standby.is_some()
             || self.is_ping_due
+            || self.is_padding_receipt_due
     }
 
     /// Handles an encoded [`Record`] from the TCP connection.
@@ -314,7 +325,16 @@ impl Session {
                 Ok(())
             }
             Record::Announcement { sent_count } => self.receiver.handle_announcement(sent_count),
+            Record::Padding { is_last, .. } => {
+                self.is_padding_receipt_due |= is_last;
+                Ok(())
+            }
+            Record::PaddingReceipt => {
+                self.sender.warm_up.handle_acknowledgement();
+                Ok(())
+            }
             Record::Ping => {
+                self.sender.announce_chunks();
                 self.receiver.request_status();
                 Ok(())
             }
@@ -342,8 +362,9 @@ impl Session {
             }
             PacketHeader::Status { feedback, sent_count } if is_newest => {
                 self.handle_feedback(feedback)?;
+                self.receiver.peer_sent_count = sent_count;
                 // A missing chunk needs TCP, whose stall this packet must not hide.
-                if sent_count == self.receiver.get_consumed_count() {
+                if self.receiver.is_idle() {
                     self.ticks_since_input = 0;
                 }
             }

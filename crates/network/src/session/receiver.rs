@@ -13,7 +13,7 @@ use super::path_meter::PathMeter;
 use super::wire::MAX_SHARD_COUNT;
 use super::{
     CHUNK_OVERHEAD_BYTES, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES, ProbeReceipt, Record,
-    ShardHeader, SymbolHeader, build_violation,
+    SessionOptions, ShardHeader, SymbolHeader, build_violation,
 };
 
 /// For this long after the socket was full, missing datagrams are attributed to it.
@@ -25,7 +25,10 @@ const WINDOW_ACKNOWLEDGEMENT_DIVISOR: usize = 16;
 
 pub(super) struct Receiver {
     pub meter: PathMeter,
+    /// The count in the peer's last status packet.
+    pub peer_sent_count: u64,
     window_bytes: usize,
+    defers_single_acknowledgement: bool,
     counters: LinkCounters,
     consumed_count: u64,
     /// The chunks from `consumed_count` of which something has arrived.
@@ -49,7 +52,8 @@ pub(super) struct Receiver {
     /// Every incomplete chunk before it is considered lost.
     lost_end: u64,
     unacknowledged_bytes: usize,
-    /// The ticks for which `unacknowledged_bytes` has been positive.
+    acknowledged_count: u64,
+    /// The ticks for which an acknowledgement has waited.
     unacknowledged_tick_count: u32,
     is_status_due: bool,
     probe: ProbeReceipt,
@@ -71,10 +75,12 @@ pub struct ReceivedChunk {
 }
 
 impl Receiver {
-    pub fn new(window_bytes: usize, counters: LinkCounters) -> Self {
+    pub fn new(options: SessionOptions, counters: LinkCounters) -> Self {
         Self {
             meter: PathMeter::default(),
-            window_bytes,
+            peer_sent_count: 0,
+            window_bytes: options.window_bytes,
+            defers_single_acknowledgement: options.defers_single_acknowledgement,
             counters,
             consumed_count: 0,
             chunks: BTreeMap::new(),
@@ -91,6 +97,7 @@ impl Receiver {
             requested_end: 0,
             lost_end: 0,
             unacknowledged_bytes: 0,
+            acknowledged_count: 0,
             unacknowledged_tick_count: 0,
             is_status_due: false,
             probe: ProbeReceipt::default(),
@@ -112,8 +119,10 @@ impl Receiver {
         self.unacknowledged_tick_count >= ACKNOWLEDGEMENT_DELAY_TICK_COUNT
     }
 
-    pub fn get_consumed_count(&self) -> u64 {
-        self.consumed_count
+    /// Returns whether it has consumed every chunk that it knows of.
+    pub fn is_idle(&self) -> bool {
+        self.consumed_count >= self.peer_sent_count.max(self.announced_count)
+            && self.chunks.is_empty()
     }
 
     pub fn has_record(&self) -> bool {
@@ -127,6 +136,7 @@ impl Receiver {
 
     pub fn take_feedback(&mut self) -> Feedback {
         (self.unacknowledged_bytes, self.unacknowledged_tick_count) = (0, 0);
+        self.acknowledged_count = self.consumed_count;
         Feedback {
             consumed_count: self.consumed_count,
             loss: self.loss.build_report(),
@@ -277,7 +287,8 @@ impl Receiver {
         (self.seen_end_at_tick, self.announced_count_at_tick) =
             (self.seen_end, self.announced_count);
         self.overflow_tick_count = self.overflow_tick_count.saturating_sub(1);
-        self.unacknowledged_tick_count += u32::from(self.unacknowledged_bytes > 0);
+        let deferred_end = self.acknowledged_count + u64::from(self.defers_single_acknowledgement);
+        self.unacknowledged_tick_count += u32::from(self.consumed_count > deferred_end);
     }
 
     fn handle_source(&mut self, mut source: &[u8]) -> io::Result<()> {

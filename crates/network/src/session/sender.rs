@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::packetizer::{MAX_SYMBOL_BYTES, Packetizer};
-use super::warm_up::WarmUp;
+use super::warm_up::{PADDING_BYTES, WarmUp};
 use super::wire::{BASE_SYMBOL_BYTES, SYMBOL_OVERHEAD_BYTES};
 use super::{
-    CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, LinkCounters, LinkEvent, PacketHeader,
-    ProbeReceipt, Record, SessionOptions, TICK_INTERVAL, build_violation,
+    CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, KEEPALIVE_TICK_COUNT, LinkCounters,
+    LinkEvent, PacketHeader, ProbeReceipt, Record, SessionOptions, TICK_INTERVAL, build_violation,
 };
 
 /// The interval between announcements.
@@ -168,8 +168,12 @@ impl Sender {
         matches!(self.path, Path::Datagrams { .. })
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
     pub fn has_record(&self) -> bool {
-        self.is_announcement_due || !self.tcp_queue.is_empty()
+        self.is_announcement_due || !self.tcp_queue.is_empty() || self.warm_up.has_record()
     }
 
     pub fn has_datagrams(&self) -> bool {
@@ -216,7 +220,7 @@ impl Sender {
         if std::mem::take(&mut self.is_announcement_due) {
             return Some(Record::Announcement { sent_count: self.announced_count });
         }
-        let sequence = self.tcp_queue.pop_first()?;
+        let Some(sequence) = self.tcp_queue.pop_first() else { return self.warm_up.take_record() };
         let chunk = &self.chunks[(sequence - self.first_sequence) as usize];
         if chunk.is_in_datagrams {
             self.resent_bytes += chunk.chunk_bytes;
@@ -351,22 +355,41 @@ impl Sender {
         if self.is_mtu_uncertain || !self.is_using_datagrams() {
             self.queue_probes(round_trip);
         }
+        let in_flight_bytes = if self.is_using_datagrams() { self.unacknowledged_bytes } else { 0 };
         let is_udp_blocked =
             !self.is_using_datagrams() && self.unconfirmed_round_count >= BLOCKED_ROUND_COUNT;
-        self.warm_up.handle_tick(is_udp_blocked, self.first_sequence, round_trip);
+        // Chunks over TCP open its window themselves, and would wait behind padding.
+        let is_unused = self.unacknowledged_bytes < PADDING_BYTES;
+        self.warm_up.handle_tick(is_udp_blocked && is_unused, in_flight_bytes, round_trip);
         self.packetizer.handle_tick(&mut self.pending_datagrams);
-        let unannounced = self.announced_count.max(self.first_sequence)..self.datagram_end;
-        let min_age = if self.options.announces_every_chunk { 0 } else { self.overdue_tick_count };
         if self.tick.is_multiple_of(AGE_DECAY_TICK_COUNT)
             && self.acknowledgement_delay < (self.overdue_tick_count - 1) as u32 * TICK_INTERVAL
         {
             self.overdue_tick_count -= 1;
         }
-        if self.tick >= self.next_announcement_tick
-            && !unannounced.is_empty()
-            && self.is_unacknowledged_for(unannounced.start, min_age)
-        {
-            (self.announced_count, self.is_announcement_due) = (unannounced.end, true);
+        let first = self.announced_count.max(self.first_sequence);
+        let is_overdue = match self.options {
+            SessionOptions { announces_every_chunk: true, .. } => true,
+            SessionOptions { defers_single_acknowledgement: true, .. } => {
+                self.is_unacknowledged_for(
+                    first.max(self.first_sequence + 1),
+                    self.overdue_tick_count,
+                ) || self.is_unacknowledged_for(
+                    first,
+                    u64::from(KEEPALIVE_TICK_COUNT) + OVERDUE_TICK_COUNT,
+                )
+            }
+            _ => self.is_unacknowledged_for(first, self.overdue_tick_count),
+        };
+        if is_overdue && self.tick >= self.next_announcement_tick {
+            self.announce_chunks();
+        }
+    }
+
+    /// Announces the chunks that have left as datagrams, unless they are announced or acknowledged.
+    pub fn announce_chunks(&mut self) {
+        if self.announced_count.max(self.first_sequence) < self.datagram_end {
+            (self.announced_count, self.is_announcement_due) = (self.datagram_end, true);
             self.next_announcement_tick = self.tick + ANNOUNCEMENT_INTERVAL_TICK_COUNT;
         }
     }

@@ -21,6 +21,7 @@ struct Pair {
     sent: Vec<u8>,
     received: Vec<u8>,
     tcp_chunk_count: usize,
+    padding_bytes: usize,
     drops_requests: bool,
 }
 
@@ -40,6 +41,7 @@ impl Pair {
             sent: Vec::new(),
             received: Vec::new(),
             tcp_chunk_count: 0,
+            padding_bytes: 0,
             drops_requests: false,
         };
         assert!(!pair.sender.is_using_datagrams());
@@ -82,6 +84,9 @@ impl Pair {
         while self.sender.has_output() || self.receiver.has_output() {
             while let Some(record) = self.sender.poll_record() {
                 self.tcp_chunk_count += usize::from(matches!(record, Record::Chunk { .. }));
+                if let Record::Padding { bytes, .. } = &record {
+                    self.padding_bytes += bytes.len();
+                }
                 self.receiver.handle_record(&record.encode()).unwrap();
             }
             while self.receiver.has_queued_parity() {
@@ -439,17 +444,17 @@ fn padding_is_sent_once_on_a_path_without_udp_and_ends_when_that_is_full() {
         [(0.0, 0, 0), (1.0, 0, 16 + 32 + 64), (1.0, 25, 16)]
     {
         let mut pair = Pair::start_on_datagrams();
-        pair.sender.enable_warm_up(100 << 10);
+        pair.sender.enable_warm_up(100 << 10, Duration::from_secs(1));
         pair.loss_probability = loss_probability;
         pair.sender.handle_blockage();
         for _ in 0..1000 {
             pair.run_ticks(1);
-            while pair.sender.get_due_padding_bytes() > 0 {
-                pair.sender.send_padding(vec![0; 16 << 10].into());
+            while pair.sender.is_padding_due() {
+                pair.sender.send_padding();
                 (0..round_tick_count).for_each(|_| pair.sender.handle_tick().unwrap());
             }
         }
-        assert_eq!(pair.received.len(), expected_kib << 10);
+        assert_eq!(pair.padding_bytes, expected_kib << 10);
     }
 }
 
@@ -499,4 +504,53 @@ fn chunk_is_announced_once_it_is_older_than_recent_ones_at_their_acknowledgement
     pair.create_packets(100);
     (0..7).for_each(|_| pair.sender.handle_tick().unwrap());
     assert!(matches!(pair.sender.poll_record(), Some(Record::Announcement { .. })));
+}
+
+#[test]
+fn padding_opens_the_tcp_window_as_far_as_the_datagrams_in_flight_would_need_it() {
+    // A status acknowledges each fifth chunk.
+    for (chunk_bytes, expected_kib) in [(1000, 0), (10_000, 16 + 32 + 64)] {
+        let mut pair = Pair::start_on_datagrams();
+        pair.sender.enable_warm_up(WINDOW_BYTES, Duration::from_secs(1));
+        for _ in 0..1000 {
+            let packets = pair.create_packets(chunk_bytes);
+            pair.deliver_packets(packets);
+            pair.sender.send_padding();
+            pair.run_ticks(1);
+        }
+        pair.assert_delivered();
+        assert_eq!((pair.padding_bytes, pair.tcp_chunk_count), (expected_kib << 10, 0));
+    }
+}
+
+#[test]
+fn single_chunk_needs_no_early_status_and_is_still_repaired() {
+    let options = SessionOptions { defers_single_acknowledgement: true, ..OPTIONS };
+    let mut pair = Pair::start(options, ETHERNET_MTU);
+    let count_records = |pair: &Pair| {
+        [&pair.sender, &pair.receiver].map(|it| it.counters.get_count(LinkEvent::TcpRecord))
+    };
+    let record_counts = count_records(&pair);
+    pair.send_chunks(1);
+    pair.run_ticks(KEEPALIVE_TICK_COUNT as usize - 1);
+    assert_eq!(count_records(&pair), record_counts);
+    pair.loss_probability = 1.0;
+    pair.send_chunks(1);
+    pair.run_ticks(PING_TICK_COUNT as usize);
+    pair.assert_delivered();
+}
+
+#[test]
+fn activity_of_another_session_replaces_keepalives_only_while_nothing_is_outstanding() {
+    let mut pair = Pair::start_on_datagrams();
+    let run_tick = |session: &mut Session| {
+        session.handle_peer_activity();
+        session.handle_tick().is_ok()
+    };
+    assert!((0..100).all(|_| run_tick(&mut pair.sender)) && !pair.sender.has_output());
+    pair.create_packets(100);
+    pair.receiver.handle_record(&Record::Announcement { sent_count: 1 }.encode()).unwrap();
+    for session in [&mut pair.sender, &mut pair.receiver] {
+        assert!(!(0..100).all(|_| run_tick(session)), "a missing chunk outlasts 5 s");
+    }
 }

@@ -47,6 +47,10 @@ pub enum Record {
     Standby { is_standby: bool },
     /// Asks for a [`Record::Status`], because a keepalive is missing.
     Ping,
+    /// Opens TCP's window. The last record of a round gets a [`Record::PaddingReceipt`].
+    Padding { is_last: bool, bytes: Bytes },
+    /// A round of padding has arrived.
+    PaddingReceipt,
 }
 
 /// The start of a datagram's plaintext.

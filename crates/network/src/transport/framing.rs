@@ -12,8 +12,6 @@ use super::handshake::PeerStream;
 
 /// A length with no frame after it. It shows that the connection is alive.
 pub(super) const KEEPALIVE_LENGTH: u32 = u32::MAX;
-/// Keepalives that fill one TLS record.
-pub(super) static PADDING: [u8; RECORD_BYTES] = [u8::MAX; RECORD_BYTES];
 pub(super) const HEADER_BYTES: usize = size_of::<u32>();
 /// The plaintext of the largest TLS record.
 const RECORD_BYTES: usize = 16 << 10;

@@ -6,7 +6,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -15,11 +14,14 @@ use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::{Link, MIN_ACCEPT_INTERVAL, isolate_wakeups};
 use super::directory::LinkRole;
 use super::endpoint::{SessionDriver, SessionHandle};
-use super::framing::{FrameReader, PADDING, READ_BUDGET_BYTES, create_writer, write_frame};
+use super::framing::{FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
 use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::OpenQueue;
 use super::{Channel, FrameHandler};
-use crate::session::{ETHERNET_MTU, MAX_RECORD_BYTES, Session, SessionOptions, UDP_HEADER_BYTES};
+use crate::session::{
+    ETHERNET_MTU, MAX_RECORD_BYTES, PADDING_BYTES, Session, SessionOptions, TICK_INTERVAL,
+    UDP_HEADER_BYTES,
+};
 use crate::socket::read_path_mtu;
 use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 
@@ -27,6 +29,9 @@ use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 const IPV6_EXTRA_BYTES: usize = 20;
 /// A window of twice this carries the busiest lane at any intercontinental round trip.
 const MAX_WARM_UP_BYTES: usize = 2 << 20;
+/// The links of a validator have this many different intervals, so that few send padding at a time.
+const WARM_UP_INTERVAL_COUNT: u32 = 32;
+const MIN_WARM_UP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The keys and the address of a connection, taken before it is split.
 pub(super) struct SessionSetup {
@@ -61,19 +66,20 @@ impl<H: FrameHandler> Link<H> {
         let options = SessionOptions {
             window_bytes: channel.get_window_bytes(),
             announces_every_chunk: false,
+            defers_single_acknowledgement: channel == Channel::Control,
             mtu,
             header_bytes: UDP_HEADER_BYTES + if peer_ip.is_ipv6() { IPV6_EXTRA_BYTES } else { 0 },
         };
         let mut session = Session::new(options, self.transport.get_counters(channel).clone());
         session.set_round_trip(round_trip);
-        if channel == Channel::Lane {
-            // The part of the uplink that one peer gets in a round trip.
-            let validator_count = self.transport.get_table().committee.get_size();
-            let duration =
-                self.transport.get_uplink().compute_duration(validator_count * MAX_WARM_UP_BYTES);
-            let fraction = round_trip.div_duration_f64(duration).min(1.0);
-            session.enable_warm_up((fraction * MAX_WARM_UP_BYTES as f64) as usize);
-        }
+        // The part of the uplink that one peer gets in a round trip.
+        let validator_count = self.transport.get_table().committee.get_size();
+        let duration =
+            self.transport.get_uplink().compute_duration(validator_count * MAX_WARM_UP_BYTES);
+        let fraction = round_trip.div_duration_f64(duration).min(1.0);
+        let round_interval = MIN_WARM_UP_INTERVAL
+            + u32::from(self.peer.get_member().0) % WARM_UP_INTERVAL_COUNT * TICK_INTERVAL;
+        session.enable_warm_up((fraction * MAX_WARM_UP_BYTES as f64) as usize, round_interval);
         let handle = self.endpoint.register_session(session, setup, self.peer.clone(), channel);
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
@@ -130,14 +136,10 @@ impl<H: FrameHandler> Link<H> {
 
     async fn send_padding(&self, handle: &SessionHandle<'_>) -> io::Result<Infallible> {
         loop {
-            handle.wait_for(|it| it.is_padding_due().then_some(())).await?;
-            let request = TurnRequest::new(TrafficClass::Read, add_tcp_headers(PADDING.len()));
+            handle.wait_for(|it| it.session.is_padding_due().then_some(())).await?;
+            let request = TurnRequest::new(TrafficClass::Read, add_tcp_headers(PADDING_BYTES));
             self.transport.get_uplink().wait_for_turn(request).await;
-            handle.update_driver(|driver| {
-                if driver.is_padding_due() {
-                    driver.session.send_padding(Bytes::from_static(&PADDING));
-                }
-            });
+            handle.update_driver(|driver| driver.session.send_padding());
         }
     }
 

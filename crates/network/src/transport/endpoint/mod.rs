@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::sync::watch;
@@ -193,14 +193,22 @@ impl Sessions {
         };
         let announces_every_chunk =
             self.alert_tick_count > 0 || transport.0.is_leading.load(Ordering::Relaxed);
-        let mut samples = Vec::new();
+        let (mut samples, mut active_peers) = (Vec::new(), AHashSet::new());
         for (index, driver) in &mut self.drivers {
+            if driver.channel == Channel::Control && driver.session.get_silence().is_zero() {
+                active_peers.insert(Arc::as_ptr(&driver.peer));
+            }
             let is_blocked = blocked_peers.contains(&Arc::as_ptr(&driver.peer));
             driver.session.set_announces_every_chunk(
                 announces_every_chunk && driver.channel == Channel::Control,
             );
             if driver.handle_tick(now, is_blocked, &mut samples) {
                 self.ready.insert_session(index, driver);
+            }
+        }
+        for (_, driver) in self.drivers.iter_mut().filter(|(_, it)| it.channel == Channel::Lane) {
+            if active_peers.contains(&Arc::as_ptr(&driver.peer)) {
+                driver.session.handle_peer_activity();
             }
         }
         *transport.0.tick_lateness.lock() = lateness;

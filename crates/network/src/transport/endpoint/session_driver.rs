@@ -118,13 +118,6 @@ impl SessionDriver {
         }
     }
 
-    /// Returns whether the session needs padding, and no frame is queued or partly sent.
-    pub fn is_padding_due(&self) -> bool {
-        !self.may_have_frames
-            && self.waiting_chunk.is_none()
-            && self.session.get_due_padding_bytes() > 0
-    }
-
     /// Handles a record from the TCP connection.
     pub fn handle_record(&mut self, record: &[u8]) -> io::Result<()> {
         self.span.in_scope(|| self.session.handle_record(record))?;
@@ -232,7 +225,7 @@ impl SessionDriver {
     fn has_link_work(&self) -> bool {
         self.error.is_some()
             || self.session.has_record()
-            || self.is_padding_due()
+            || self.session.is_padding_due()
             || self.session.get_silence() >= REPLACEMENT_DELAY
     }
 
