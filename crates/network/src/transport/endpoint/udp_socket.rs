@@ -166,3 +166,27 @@ fn bind_socket(address: SocketAddr) -> io::Result<(UdpSocket, UdpSocketState)> {
     }
     Ok((socket, state))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn datagrams_wait_behind_a_backlog_and_then_leave_in_order() {
+        let receiver = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let destination = receiver.local_addr().unwrap();
+        let mut socket = SharedSocket::new("127.0.0.1:0".parse().ok());
+        let build_datagram = |byte| Datagrams { bytes: vec![byte], lengths: vec![1].into() };
+        socket.backlog.push_back((destination, build_datagram(0)));
+        socket.send_datagrams(destination, &build_datagram(1));
+        poll_fn(|it| if socket.flush_backlog(it) { Poll::Ready(()) } else { Poll::Pending }).await;
+        socket.send_datagrams(destination, &build_datagram(2));
+        for expected in 0..3 {
+            let mut buffer = [u8::MAX];
+            receiver.recv(&mut buffer).await.unwrap();
+            assert_eq!(buffer, [expected]);
+        }
+    }
+}
