@@ -315,11 +315,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [entry_count, set_number, approval_quorum, members, auditors, proposals, clients]
+                required: [entry_count, set_number, approval_quorum, members, auditors, proposals, clients, protocol]
                 properties:
                   members: { type: array, items: { type: object } }
                   auditors: { type: array, items: { type: object } }
                   proposals: { type: array, items: { type: object } }
+                  protocol: { type: object }
                   clients: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:

@@ -16,7 +16,7 @@ use tokio::runtime::Builder;
 use commands::{
     audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
     export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
-    storage_secret, stream, submit, subscribe, timeline, token, trust, verify,
+    storage_secret, stream, submit, subscribe, timeline, token, trust, upgrade, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -40,6 +40,9 @@ enum Command {
     Init(init::Arguments),
     /// Run a validator until SIGTERM or SIGINT
     Run(run::Arguments),
+    /// Stage or withdraw a binary of a later validator protocol
+    #[command(subcommand)]
+    Upgrade(upgrade::Arguments),
     /// Create or extend a verified backup of a validator's ledger, while it runs
     Backup(backup::BackupArguments),
     /// Restore a backup. The validator then rejoins before it votes
@@ -135,6 +138,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::Genesis(arguments) => genesis::build_genesis_file(&arguments),
         Command::Init(arguments) => init::initialize_validator(&arguments),
         Command::Run(arguments) => run::run_validator(&arguments),
+        Command::Upgrade(arguments) => upgrade::run_upgrade(&arguments),
         Command::Backup(arguments) => backup::back_up_ledger(&arguments),
         Command::Restore(arguments) => backup::restore_ledger(&arguments),
         Command::ReplaceStorageSecret(arguments) => storage_secret::replace_secret(&arguments),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode;
 use crate::evidence::Evidence;
-use crate::governance::{EntryLocation, SetChange};
+use crate::governance::{EntryLocation, PROTOCOL_VERSION, SetChange};
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
     EntryKind, Epoch, Handover, Header, Height, Position, PublicKey, Registry, ReplicaConviction,
@@ -181,7 +181,7 @@ impl ChainState {
         block: &Block,
         entries: impl IntoIterator<Item = &'a Request>,
     ) -> Option<Self> {
-        if self.is_set_retired {
+        if self.is_set_retired || self.find_later_protocol().is_some() {
             return None;
         }
         let header = block.header;
@@ -241,6 +241,11 @@ impl ChainState {
             is_set_retired: false,
             ..self.clone()
         }
+    }
+
+    /// Returns the protocol of the current set, if this binary is too old to apply its blocks (G7).
+    pub fn find_later_protocol(&self) -> Option<u16> {
+        Some(self.registry.get_protocol_state().active).filter(|&active| active > PROTOCOL_VERSION)
     }
 
     /// Returns the role of `key` after this block. A seal revokes keys before the next set starts.

@@ -30,6 +30,7 @@ pub mod subscribe;
 pub mod timeline;
 pub mod token;
 pub mod trust;
+pub mod upgrade;
 pub mod verify;
 
 use std::path::{Path, PathBuf};

@@ -88,10 +88,30 @@ pub async fn print_statuses(arguments: &Arguments) -> Result<()> {
         describe_blockers(&reports, &connection.get_consortium().get_committee())
             .iter()
             .try_for_each(print_line)?;
+        print_pending_changes(&connection, &reports).await?;
     }
     let has_status = reports.iter().any(|report| report.get_status().is_some());
     ensure!(has_status, "no validator answered");
     Ok(())
+}
+
+/// Without a quorum the registry cannot be confirmed, and nothing in it can change.
+async fn print_pending_changes(connection: &Connection, reports: &[Report]) -> Result<()> {
+    let statuses = reports.iter().filter_map(Report::get_status);
+    let voter_count = statuses.filter(|status| status.phase == Phase::Voting).count();
+    if voter_count < connection.get_consortium().get_committee().get_quorum() {
+        return Ok(());
+    }
+    describe_pending_changes(connection).await.iter().try_for_each(|it| print_line(escape_text(it)))
+}
+
+/// Lists the open proposals and the staged protocols.
+pub(super) async fn describe_pending_changes(connection: &Connection) -> Vec<String> {
+    match timeout(connection.timeout, connection.client.get_registry(None)).await {
+        Ok(Ok(view)) => view.describe_pending_changes(),
+        Ok(Err(error)) => vec![format!("cannot read the open proposals: {error}")],
+        Err(_) => vec![format!("cannot read the open proposals within {:?}", connection.timeout)],
+    }
 }
 
 /// Asks the validator of `--validator`, or all of the newest set.

@@ -72,6 +72,7 @@ mod tests {
             expires_at: Timestamp(1),
         };
         RegistryView {
+            protocol: Default::default(),
             entry_count: 1,
             set_number: 0,
             approval_quorum: 3,

@@ -77,6 +77,11 @@ pub fn read_segment_bytes(directory: &Path) -> io::Result<Option<u64>> {
     Ok(read_format(directory)?.map(|(_, segment_bytes)| segment_bytes.get()))
 }
 
+/// Fails if this release cannot open the format of the ledger in `directory`.
+pub fn check_format(directory: &Path) -> io::Result<()> {
+    read_format(directory).map(drop)
+}
+
 fn read_format(directory: &Path) -> io::Result<Option<(Digest, std::num::NonZeroU64)>> {
     let Some(content) = read_checked_file(&directory.join(FORMAT_FILE))? else { return Ok(None) };
     let Some([version, fields @ ..]) = content.strip_prefix(&MAGIC) else { return Ok(None) };

@@ -55,7 +55,8 @@ pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
 pub use growth::DailyGrowth;
 pub use layout::{
-    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, has_first_format, is_ledger_of_key,
+    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, check_format, has_first_format,
+    is_ledger_of_key,
 };
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};

@@ -21,7 +21,7 @@ use crate::socket::{DialTimeouts, scale_timeout};
 use crate::{socket, tls};
 
 /// The version of the protocol between validators: of the links, and of the frames that they carry.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = kiravale_types::governance::PROTOCOL_VERSION;
 /// The version of the hello, the set exchange and the range download. These formats are frozen: every
 /// later [`PROTOCOL_VERSION`] speaks them, so that a validator that missed an activation gets its seal.
 pub const SYNC_PROTOCOL_VERSION: u16 = 4;

@@ -82,6 +82,16 @@ impl Authority {
         let _ = self.newest_set.subscribe().wait_for(|set| set.get_number() > number).await;
     }
 
+    pub async fn wait_for_later_protocol(&self) -> u16 {
+        let mut states = self.state.subscribe();
+        loop {
+            if let Some(protocol) = states.borrow_and_update().find_later_protocol() {
+                return protocol;
+            }
+            let _ = states.changed().await;
+        }
+    }
+
     pub fn get_role(&self, key: &PublicKey) -> Option<Role> {
         self.ledger.get_chain_state().get_role(key)
     }

@@ -181,6 +181,11 @@ impl Api {
             .await;
     }
 
+    /// Returns the protocol of the ledger's current set, once that is later than this binary's.
+    pub async fn wait_for_later_protocol(&self) -> u16 {
+        self.0.authority.wait_for_later_protocol().await
+    }
+
     /// Returns how far the timestamp of the ledger's head is ahead of this validator's clock.
     pub fn get_ledger_time_lead(&self) -> Duration {
         self.0.get_ledger_time_lead()

@@ -10,11 +10,13 @@
 //! | A silent peer, or one that dials, proves a later set | It enters that set, once the ledger has the seal or the core lacks its data |
 //! | A follower's ledger reaches a set that has its key | It starts a core |
 //! | The registry awaits this validator's Match | If it could vote, it re-reads its ledger and submits the Match |
+//! | The ledger reaches a set of a later protocol | It is a follower until it executes its staged binary |
 
 pub mod damage_reporter;
 mod follower;
 pub mod governance_submitter;
 mod ledger_match;
+pub mod staging;
 mod voting_preconditions;
 
 use std::sync::Arc;

@@ -90,6 +90,21 @@ impl Scrape {
         });
         let help = "The ledger's records of damage that the member's validator found in its files.";
         self.add_gauges("damage_records", help, ["member"], counts)?;
+        let protocol = registry.get_protocol_state();
+        self.add_gauge(
+            "active_protocol",
+            "The validator protocol of the ledger.",
+            protocol.active,
+        )?;
+        let help = "The later protocol that a quorum has approved, or 0.";
+        self.add_gauge("approved_protocol", help, protocol.approved.unwrap_or(0))?;
+        let stagings = committee.get_validators().iter().map(|member| {
+            ([member.name.as_str()], protocol.staged.get(&member.name).map_or(0.0, |&it| it.into()))
+        });
+        let help = "The protocol that the member's validator has staged, or 0.";
+        self.add_gauges("staged_protocol", help, ["member"], stagings)?;
+        let proposal_count = registry.iter_proposals(context.clock.read_block_time()).count();
+        self.add_gauge("open_proposals", "The open governance proposals.", proposal_count as f64)?;
         let help = "How far the timestamp of the head is ahead of its clock.";
         self.add_gauge("ledger_time_lead_seconds", help, api.get_ledger_time_lead().as_secs_f64())?;
         let help = "The part of a forward step of the system clock that it holds back.";

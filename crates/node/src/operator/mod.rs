@@ -4,3 +4,4 @@ pub mod backup;
 pub mod doctor;
 pub mod reconstruction;
 pub mod stored_ledger;
+pub mod upgrade;

@@ -8,6 +8,7 @@ pub mod key_replacement;
 pub mod ledger_thread;
 pub mod log_recovery;
 pub mod log_thread;
+pub mod next_binary;
 pub mod secret_replacement;
 pub mod state_replacement;
 pub mod storage_secret;

@@ -22,6 +22,7 @@ use crate::common::clock::WallClock;
 use crate::common::faults::FaultSettings;
 use crate::common::process_limits::get_open_file_limit;
 use crate::membership::damage_reporter::DamageReporter;
+use crate::membership::staging::ActivationHandler;
 use crate::monitoring::{Monitor, MonitoringServer};
 
 /// The time between a disk failure and each attempt to recover from it.
@@ -52,6 +53,7 @@ pub(super) struct Environment {
     pub report_failure: FailureHandler,
     /// Leads to [`NodeRuntime::enter_set`].
     pub request_set_change: Arc<dyn Fn(Arc<Committee>) + Send + Sync>,
+    pub activate_binary: ActivationHandler,
     #[cfg(feature = "fault-injection")]
     pub faults: tokio::sync::watch::Receiver<FaultSettings>,
 }
@@ -63,8 +65,16 @@ enum Command {
 }
 
 impl Node {
-    /// Starts the validator of `data_directory`. It returns once the validator listens.
+    /// Starts the validator of `data_directory`. It returns once the validator listens. Unlike
+    /// [`crate::run_node`], it executes no staged binary.
     pub fn start(data_directory: &Path) -> Result<Self> {
+        Self::start_with_activation(data_directory, Arc::new(drop))
+    }
+
+    pub(super) fn start_with_activation(
+        data_directory: &Path,
+        activate_binary: ActivationHandler,
+    ) -> Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let disk = Disk::default();
         let directory = DataDirectory::open(data_directory)?;
@@ -92,6 +102,7 @@ impl Node {
             monitor,
             disk,
             clock,
+            activate_binary,
             request_set_change: {
                 let commands = commands.clone();
                 Arc::new(move |committee| drop(commands.send(Command::EnterSet(committee))))

@@ -1,12 +1,14 @@
-//! Runs a validator as the whole process: signals, limits, standard input and panics.
+//! Runs a validator as the whole process: signals, limits, standard input, panics and the next binary.
 
 use std::backtrace::Backtrace;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::{Context, Result};
+use kiravale_types::governance::PROTOCOL_VERSION;
 use rustix::process::DumpableBehavior;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
@@ -15,6 +17,7 @@ use tracing::Level;
 use crate::Node;
 use crate::common::logging::{close_log, start_log};
 use crate::common::process_limits::raise_open_file_limit;
+use crate::storage::next_binary::{ACTIVE_LINK, NextBinary, activate_staged_link};
 
 /// A stop that takes longer has a hung thread. Ending without it is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -68,8 +71,22 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
 fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<()> {
     let (path, signal_handle) = (data_directory.to_owned(), signals.handle());
     let (sender, started_node) = mpsc::channel();
+    let (binary_sender, activated_binary) = mpsc::channel();
+    let activation_handle = signals.handle();
+    let activate_binary = std::sync::Arc::new(move |binary| {
+        let _ = binary_sender.send(binary);
+        activation_handle.close();
+    });
+    // An unusable link matters only if this binary is too old, which the ledger then shows.
+    match NextBinary::probe_link(data_directory, ACTIVE_LINK) {
+        Ok(Some(binary)) if binary.protocol > PROTOCOL_VERSION => {
+            return execute_binary(&binary, &mut signals);
+        }
+        Ok(_) => {}
+        Err(error) => tracing::warn!(error = format!("{error:#}"), "ignoring the activated binary"),
+    }
     spawn_thread("start", move || {
-        let result = Node::start(&path);
+        let result = Node::start_with_activation(&path, activate_binary);
         let has_failed = result.is_err();
         let _ = sender.send(result);
         if has_failed {
@@ -78,9 +95,13 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
     })?;
     #[cfg_attr(not(feature = "fault-injection"), expect(unused_mut))]
     let mut node: Option<Node> = None;
+    let mut is_signaled = false;
     for signal in signals.forever() {
         match signal {
-            SIGTERM | SIGINT => break,
+            SIGTERM | SIGINT => {
+                is_signaled = true;
+                break;
+            }
             #[cfg(feature = "fault-injection")]
             SIGUSR1 => {
                 let started = node.take().map_or_else(|| started_node.recv()?, Ok)?;
@@ -89,16 +110,35 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
             _ => tracing::info!(signal, "ignored a signal; only a restart reads config.toml again"),
         }
     }
+    if let Some(binary) = activated_binary.try_recv().ok().filter(|_| !is_signaled) {
+        let node = node.map_or_else(|| started_node.recv()?, Ok)?;
+        wait_for_stop(|| drop(node))?;
+        activate_staged_link(data_directory).context("cannot record the activated binary")?;
+        return execute_binary(&binary, &mut signals);
+    }
     tracing::info!("validator is stopping");
     // A validator that still starts has admitted nothing, and its recovery can be repeated.
     if let Some(node) = node.or(started_node.try_recv().ok().transpose()?) {
-        spawn_thread("stop", || node.stop_gracefully())?
-            .recv_timeout(STOP_TIMEOUT)
-            .ok()
-            .with_context(|| format!("a thread did not stop within {STOP_TIMEOUT:?}"))?;
+        wait_for_stop(|| node.stop_gracefully())?;
     }
     tracing::info!("validator stopped");
     Ok(())
+}
+
+fn wait_for_stop(stop: impl FnOnce() + Send + 'static) -> Result<()> {
+    let result = spawn_thread("stop", stop)?.recv_timeout(STOP_TIMEOUT);
+    result.ok().with_context(|| format!("a thread did not stop within {STOP_TIMEOUT:?}"))
+}
+
+/// Replaces this process by `binary`, with the same id and arguments, unless a stop signal is pending.
+fn execute_binary(NextBinary { path, protocol }: &NextBinary, signals: &mut Signals) -> Result<()> {
+    tracing::info!(protocol, ?path, "executing the activated binary");
+    close_log();
+    if signals.pending().any(|signal| matches!(signal, SIGTERM | SIGINT)) {
+        return Ok(());
+    }
+    let error = process::Command::new(path).args(std::env::args_os().skip(1)).exec();
+    Err(error).with_context(|| format!("cannot execute {path:?}"))
 }
 
 /// Keeps the keys in this process out of core dumps. `RLIMIT_CORE` does not: the kernel ignores it

@@ -4,7 +4,7 @@
 //! | At a set change | The core | The vote log |
 //! |---|---|---|
 //! | A voter at the seal stays in the set, with its key or its next key | Steps to the set in memory | Stays open |
-//! | A voter is removed, or lacks the blocks up to the seal | Is replaced by a follower | Is closed |
+//! | A voter is removed, lacks the blocks up to the seal, or has an earlier protocol than the set | Is replaced by a follower | Is closed |
 //! | A follower's ledger reaches a set that has its key | Starts, with the check of D3 | Is opened |
 
 use std::sync::Arc;
@@ -95,6 +95,7 @@ impl NodeRuntime {
         let keys = &self.keys;
         services.verification_pool.set_committee(committee.clone());
         let may_continue = self.log_worker.is_some()
+            && reader.get_chain_state().find_later_protocol().is_none()
             && reader.get_chain_state().registry.get_set_number() == committee.get_number()
             && matches!(find_own_index(&committee, &keys.secret), Ok(Some(_)));
         if may_continue {
@@ -189,7 +190,9 @@ fn recover_core(
     );
     let chain_state = reader.get_chain_state();
     let is_ledger_behind = chain_state.registry.get_set_number() < committee.get_number();
-    let Some(own_index) = own_index.filter(|_| !is_ledger_behind) else {
+    let Some(own_index) =
+        own_index.filter(|_| !is_ledger_behind && chain_state.find_later_protocol().is_none())
+    else {
         return upgrade_unused_log(disk, directory, committee, keys).map(|()| None);
     };
     let Some((log, records)) = open_vote_log(disk, directory, committee, keys, &chain_state.cut)?

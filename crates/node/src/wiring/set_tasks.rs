@@ -14,6 +14,7 @@ use super::services::Services;
 use crate::common::membership::{OwnMembership, create_client};
 use crate::common::quorum_client::create_quorum_client;
 use crate::membership::governance_submitter::GovernanceSubmitter;
+use crate::membership::staging::StagingWatcher;
 use crate::membership::{SetWatcher, submit_matches};
 use crate::peers::discovery::SetDiscovery;
 use crate::storage::key_replacement::retry_key_move;
@@ -98,6 +99,12 @@ impl SetTasks {
             services.is_api_bound.clone(),
             services.integrity.clone(),
         ));
+        let staging = StagingWatcher::new(path.clone(), submitter.clone());
+        let activate_binary = environment.activate_binary.clone();
+        tasks.spawn_on(
+            async move { activate_binary(staging.wait_for_activation().await) },
+            catch_up_runtime,
+        );
         tasks.spawn(monitor.damage_reporter.clone().report_findings(submitter));
         let request_set_change = environment.request_set_change.clone();
         tasks.spawn(async move { request_set_change(watcher.wait_for_change().await) });

@@ -42,6 +42,9 @@ pub enum GovernanceEntry {
     /// It changes nothing. It takes the request id of a rejected entry of its signer, which can then
     /// never be recorded (R2).
     Cancel,
+    /// A validator states that it can execute a binary of this protocol, or of none (G7). Its
+    /// validator key signs the entry.
+    StageProtocol(Option<u16>),
 }
 
 /// A change to the registry. `member` and `auditor` are names.
@@ -106,6 +109,9 @@ pub enum GovernanceAction {
         governance_proof: Signature,
         keys: ValidatorKeys,
         addresses: Addresses,
+    },
+    ActivateProtocol {
+        protocol: u16,
     },
 }
 
@@ -181,6 +187,16 @@ impl GovernanceAction {
         let ProvenKey { public_key: governance_key, proof: governance_proof } =
             ProvenKey::prove_descriptor_possession(governance_key, &member);
         Self::AddValidator { member, governance_key, governance_proof, keys, addresses }
+    }
+
+    /// Returns the name of the action, and the member, auditor or protocol that it concerns.
+    pub fn summarize_action(&self) -> String {
+        let fields = serde_json::json!(self);
+        let values = ["action", "member", "auditor", "protocol"].map(|name| &fields[name]);
+        let values = values.into_iter().filter(|value| !value.is_null());
+        let words =
+            values.map(|value| value.as_str().map_or_else(|| value.to_string(), str::to_owned));
+        words.collect::<Vec<_>>().join(" ")
     }
 
     /// Returns the member that may perform the action without a quorum, within its limits.

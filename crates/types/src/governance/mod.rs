@@ -6,6 +6,7 @@ mod entry;
 mod history_length;
 mod member_proof;
 mod proposals;
+mod protocol;
 mod registry;
 mod rule_versions;
 mod rules;
@@ -16,6 +17,7 @@ pub use damage::{DamageRecord, DamageSummary};
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;
+pub use protocol::{PROTOCOL_VERSION, ProtocolState};
 pub use registry::{
     AuditorRecord, MemberRecord, MemberStatus, Registry, RegistryIndex, Role, Suspension,
 };

@@ -52,6 +52,7 @@ impl GovernanceAction {
             | Self::ReinstateAuditor { auditor } => Some(Subject::Auditor(auditor)),
             Self::AddValidator { .. }
             | Self::AddValidatorWithoutProof { .. }
+            | Self::ActivateProtocol { .. }
             | Self::AddAuditor { .. } => None,
         }
     }

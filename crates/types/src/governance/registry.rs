@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::member_proof::ProofIndex;
-use super::{DamageSummary, Proposal, SetMember, ValidatorKeys};
+use super::{DamageSummary, Proposal, ProtocolState, SetMember, ValidatorKeys};
 use crate::limits::MAX_VALIDATOR_COUNT;
 use crate::{
     Genesis, Height, Position, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet,
@@ -33,6 +33,7 @@ pub struct Registry {
     pub(super) proof_index: ProofIndex,
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
+    pub(super) protocol: ProtocolState,
 }
 
 /// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
@@ -170,6 +171,7 @@ impl Registry {
             obsolete_positions: BTreeSet::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
+            protocol: ProtocolState::default(),
         }
     }
 
@@ -185,6 +187,7 @@ impl Registry {
             obsolete_positions: BorshDeserialize::deserialize_reader(reader)?,
             proof_index: BorshDeserialize::deserialize_reader(reader)?,
             damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
+            protocol: ProtocolState::default(),
         };
         // No rule reads the last field of that format.
         Option::<Position>::deserialize_reader(reader)?;
@@ -294,10 +297,11 @@ impl Registry {
 
     /// Returns whether the next seal must change the validator set (B8).
     pub fn is_set_change_due(&self) -> bool {
-        self.members.iter().any(|member| {
-            matches!(member.status, MemberStatus::Joining | MemberStatus::Leaving)
-                || member.next_validator.is_some()
-        })
+        self.protocol.is_activation_due
+            || self.members.iter().any(|member| {
+                matches!(member.status, MemberStatus::Joining | MemberStatus::Leaving)
+                    || member.next_validator.is_some()
+            })
     }
 
     /// Returns the set that results from the entries so far (B8).
@@ -310,6 +314,7 @@ impl Registry {
     /// previous index, or `None` if its key is new.
     pub fn start_next_set(&mut self) -> Vec<Option<ValidatorIndex>> {
         self.set_number += 1;
+        self.protocol.start_next_set();
         let members = self.members.iter().filter(|member| member.index.is_some());
         let previous_set: Vec<_> = members.map(|member| member.validator.clone()).collect();
         self.proof_index.start_next_set(&previous_set, &self.compute_next_set());
@@ -340,6 +345,7 @@ impl Registry {
         let member = &mut self.members[number];
         (member.status, member.index) = (MemberStatus::Removed, None);
         (member.next_validator, member.suspension) = (None, None);
+        self.protocol.staged.remove(&member.validator.name);
         for record in Arc::make_mut(&mut self.keys).values_mut() {
             if record.get_member() == Some(number as u32) {
                 record.mark_revoked();

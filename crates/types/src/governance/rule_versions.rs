@@ -39,6 +39,10 @@ impl Registry {
             Ok(GovernanceEntry::Damage { .. }) if rules == RuleVersion::First => {
                 Err(GovernanceError::Malformed)
             }
+            Ok(
+                GovernanceEntry::StageProtocol(_)
+                | GovernanceEntry::Propose(GovernanceAction::ActivateProtocol { .. }),
+            ) if rules <= RuleVersion::Third => Err(GovernanceError::Malformed),
             Ok(GovernanceEntry::Propose(action)) if !is_current => {
                 self.check_earlier_rules(&action, location)
             }

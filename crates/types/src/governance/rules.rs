@@ -99,11 +99,27 @@ pub enum GovernanceError {
     AlreadySuspended,
     #[error("the validator or auditor is not suspended")]
     NotSuspended,
+    #[error(
+        "the signer is no member's validator, has recorded the same already, or staged a protocol less than 10 s ago"
+    )]
+    UnexpectedStaging,
+    #[error("the protocol is approved already, or is not above the active one")]
+    InvalidProtocol,
+    #[error("the next seal activates another protocol")]
+    ActivationDue,
 }
 
 impl Registry {
     /// Applies a governance entry. After an error the registry is unchanged.
     pub fn apply_entry(
+        &mut self,
+        request: &Request,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        self.execute_entry(request, location).map(|()| self.update_activation())
+    }
+
+    fn execute_entry(
         &mut self,
         request: &Request,
         location: &EntryLocation,
@@ -141,6 +157,9 @@ impl Registry {
                 let name = self.find_governing_member(&signer)?.validator.name.clone();
                 self.withdraw_approval(&name, &id, location.timestamp)
             }
+            GovernanceEntry::StageProtocol(protocol) => {
+                self.apply_staging(&signer, protocol, location.timestamp)
+            }
             GovernanceEntry::Cancel => self.find_governing_member(&signer).map(drop),
         }
     }
@@ -176,6 +195,8 @@ impl Registry {
         height: Height,
         location: &EntryLocation,
     ) -> Result<(), GovernanceError> {
+        // The signer may lack the binary of the next set.
+        require(!self.protocol.is_activation_due, GovernanceError::ActivationDue)?;
         let least_height = self.find_match_height(signer);
         let is_expected =
             least_height.is_some_and(|least| (least..location.height).contains(&height));
@@ -279,6 +300,7 @@ impl Registry {
                 require(is_new_name && is_name_valid(auditor), Error::InvalidName)?;
                 self.check_new_key(public_key)
             }
+            Action::ActivateProtocol { protocol } => self.protocol.check_approval(*protocol),
             Action::RemoveAuditor { auditor } => self.find_auditor(auditor).map(drop),
             Action::SuspendAuditor { auditor } => {
                 require(!self.find_auditor(auditor)?.is_suspended, Error::AlreadySuspended)
@@ -361,6 +383,7 @@ impl Registry {
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
+            Action::ActivateProtocol { protocol } => self.protocol.approve_protocol(protocol),
         }
     }
 
@@ -466,6 +489,6 @@ fn check_suspended_count(count: usize, suspended_count: usize) -> Result<(), Gov
     require(count - suspended_count >= compute_quorum(count), GovernanceError::SuspensionLimit)
 }
 
-fn require(condition: bool, error: GovernanceError) -> Result<(), GovernanceError> {
+pub(super) fn require(condition: bool, error: GovernanceError) -> Result<(), GovernanceError> {
     if condition { Ok(()) } else { Err(error) }
 }

@@ -1,9 +1,11 @@
 //! The registry as a validator reports it.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{AuditorRecord, MemberRecord, MemberStatus, Proposal};
+use super::{AuditorRecord, MemberRecord, MemberStatus, Proposal, ProtocolState};
 use crate::{ChainState, PublicKey, Role, Timestamp};
 
 /// One validator's report of its registry. No header covers it, so it is not proven.
@@ -23,6 +25,8 @@ pub struct RegistryView {
     pub proposals: Vec<Proposal>,
     /// The client keys of the member that the caller named.
     pub clients: Vec<PublicKey>,
+    /// The validator protocol, and the progress of an upgrade.
+    pub protocol: ProtocolState,
 }
 
 impl RegistryView {
@@ -45,6 +49,38 @@ impl RegistryView {
             members,
             auditors: registry.get_auditors().to_vec(),
             proposals: registry.report_proposals(now),
+            protocol: registry.get_protocol_state().clone(),
         }
+    }
+
+    /// Returns one line for each staged protocol, and one for an approved protocol.
+    pub fn describe_upgrade(&self) -> Vec<String> {
+        let mut names_by_protocol = BTreeMap::<u16, Vec<&str>>::new();
+        for (name, &protocol) in &self.protocol.staged {
+            names_by_protocol.entry(protocol).or_default().push(name);
+        }
+        let stagings = names_by_protocol.into_iter().map(|(protocol, names)| {
+            let count = format!("{} of {}", names.len(), self.members.len());
+            format!("protocol {protocol} is staged by {count} members: {}", names.join(", "))
+        });
+        let approval = self.protocol.approved.map(|protocol| {
+            match self.protocol.list_awaited_members(&self.members).as_slice() {
+                [] => format!("protocol {protocol} becomes active at the next seal"),
+                names => {
+                    format!("protocol {protocol} is approved, and waits for: {}", names.join(", "))
+                }
+            }
+        });
+        stagings.chain(approval).collect()
+    }
+
+    /// Returns one line for each open proposal, and then those of [`Self::describe_upgrade`].
+    pub fn describe_pending_changes(&self) -> Vec<String> {
+        let proposals = self.proposals.iter().filter(|it| !it.is_obsolete()).map(|proposal| {
+            let count = format!("{} of {}", proposal.approvals.len(), self.approval_quorum);
+            let (id, summary) = (proposal.get_id(), proposal.action.summarize_action());
+            format!("proposal {id} has {count} approvals: {summary}")
+        });
+        proposals.chain(self.describe_upgrade()).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod key_replacement;
 mod member_proof;
+mod protocol;
 mod reused_names;
 
 use std::sync::Arc;

@@ -88,6 +88,7 @@ fn build_router(console: Arc<Console>, session_token: &str) -> Router {
     let api = Router::new()
         .route("/api/session", get(StatusCode::NO_CONTENT))
         .route("/api/overview", get(overview::get_overview))
+        .route("/api/pending-changes", get(overview::get_pending_changes))
         .merge(entries::build_router())
         .route_layer(middleware::from_fn_with_state(header_digest, require_session_token))
         .with_state(console);

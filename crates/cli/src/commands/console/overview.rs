@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
 use super::Console;
+use crate::commands::status::describe_pending_changes;
 
 /// An overview waits this long for new statuses, and then uses the previous ones.
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -118,6 +119,11 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
         status: status.cloned(),
         commit_latency_bounds_ms: &COMMIT_LATENCY_BOUNDS_MS,
     })
+}
+
+/// Returns the open proposals and the staged protocols, as lines of text.
+pub(super) async fn get_pending_changes(State(console): State<Arc<Console>>) -> Json<Vec<String>> {
+    Json(describe_pending_changes(&console.connection).await)
 }
 
 async fn refresh_status(console: Arc<Console>, validator: ValidatorIndex) {

@@ -76,6 +76,11 @@ pub enum QuorumAction {
     SuspendAuditor { auditor: String },
     /// End an auditor's suspension
     ReinstateAuditor { auditor: String },
+    /// Change to a later validator protocol, once every validator has staged it
+    ActivateProtocol {
+        /// What `kiravale upgrade stage` printed. The active protocol cancels an approved change
+        protocol: u16,
+    },
 }
 
 #[derive(clap::Args)]
@@ -167,6 +172,7 @@ impl QuorumAction {
             Self::RemoveAuditor { auditor } => Action::RemoveAuditor { auditor },
             Self::SuspendAuditor { auditor } => Action::SuspendAuditor { auditor },
             Self::ReinstateAuditor { auditor } => Action::ReinstateAuditor { auditor },
+            Self::ActivateProtocol { protocol } => Action::ActivateProtocol { protocol },
         })
     }
 }

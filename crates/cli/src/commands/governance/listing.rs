@@ -24,6 +24,8 @@ pub fn print_registry_json(view: &RegistryView) -> Result<()> {
 pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> {
     let RegistryView { set_number, entry_count, approval_quorum, .. } = view;
     let mut lines = vec![format!("Validator set {set_number}, after {entry_count} entries")];
+    lines.push(format!("Validator protocol {}", view.protocol.active));
+    lines.extend(view.describe_upgrade().iter().map(|line| escape_text(line)));
     for member in &view.members {
         let index = member.index.map_or("-".to_owned(), |index| index.to_string());
         let name = &member.validator.name;
@@ -69,6 +71,10 @@ pub fn describe_governance(entry: &Entry) -> Option<String> {
             GovernanceEntry::Withdraw(id) => format!("withdrawal from proposal {id}"),
             GovernanceEntry::Damage { member, record } => format!("Damage at {member}: {record}"),
             GovernanceEntry::Match { height, .. } => format!("Match at height {height}"),
+            GovernanceEntry::StageProtocol(Some(protocol)) => {
+                format!("staging of protocol {protocol}")
+            }
+            GovernanceEntry::StageProtocol(None) => "withdrawal of the staged protocol".to_owned(),
             GovernanceEntry::Cancel => "cancellation of a rejected entry".to_owned(),
         },
         EntryKind::SetChange => {
@@ -96,6 +102,7 @@ fn collect_fields(object: &serde_json::Value, fields: &mut Vec<(String, String)>
     for (name, value) in object.as_object().into_iter().flatten() {
         match value.as_str() {
             Some(text) => fields.push((name.clone(), text.to_owned())),
+            None if value.is_number() => fields.push((name.clone(), value.to_string())),
             None => collect_fields(value, fields),
         }
     }

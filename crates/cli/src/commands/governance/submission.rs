@@ -36,6 +36,7 @@ pub(super) async fn find_action(
         }
         GovernanceEntry::Match { .. }
         | GovernanceEntry::Damage { .. }
+        | GovernanceEntry::StageProtocol(_)
         | GovernanceEntry::Cancel => None,
     })
 }
@@ -70,6 +71,7 @@ pub(super) async fn submit_entry(
         GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) => Some(id),
         GovernanceEntry::Match { .. }
         | GovernanceEntry::Damage { .. }
+        | GovernanceEntry::StageProtocol(_)
         | GovernanceEntry::Cancel => None,
     };
     Ok(Outcome { position, action, proposal })

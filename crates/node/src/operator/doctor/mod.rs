@@ -1,6 +1,7 @@
 //! The checks of `kiravale doctor`. They work whether or not the validator runs, and leave its
 //! files unchanged.
 
+mod governance;
 mod host;
 mod peers;
 
@@ -64,6 +65,7 @@ pub async fn diagnose_validator(path: &Path) -> Vec<Finding> {
     findings.push(Finding::new("disk space", host::check_disk_space(path)));
     findings.push(Finding::new("disk latency", host::check_sync_latency(path)));
     findings.push(Finding::new("stored files", host::check_damage_history(path)));
+    findings.push(Finding::new("upgrade", governance::check_binaries(path)));
     match peers::check_cluster(subject).await {
         Ok(cluster_findings) => findings.extend(cluster_findings),
         Err(error) => findings.push(Finding::new("peers", Err(error))),

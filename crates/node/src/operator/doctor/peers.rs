@@ -12,6 +12,7 @@ use kiravale_proto::TokenError;
 use kiravale_types::{CommitteeMember, Timestamp, ValidatorIndex};
 use tokio::time::timeout;
 
+use super::governance::check_pending_changes;
 use super::{Finding, Severity, Subject};
 use crate::DataDirectory;
 use crate::api::{MAX_LEDGER_TIME_LEAD, check_readiness};
@@ -106,6 +107,14 @@ async fn check_validator_set(
     let leads_ms = probes.iter().flatten().map(|probe| probe.status.ledger_time_lead_ms);
     if let Some(lead_ms) = find_median(leads_ms.collect()) {
         findings.push(Finding::new("ledger time", Ok(check_ledger_time(lead_ms))));
+    }
+    if reachable_count >= required_count
+        && let Ok(Ok(view)) = timeout(PROBE_TIMEOUT, client.get_registry(None)).await
+    {
+        findings.push(Finding::new(
+            "governance",
+            Ok(check_pending_changes(&view, key.get_public_key())),
+        ));
     }
     Ok(findings)
 }

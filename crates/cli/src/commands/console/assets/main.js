@@ -2,10 +2,11 @@
 
 import { updateCharts } from "./charts.js";
 import { installSearch, refreshLatestEntries, repeatFailedReads } from "./entries.js";
-import { renderOverview, renderUnknownMode } from "./overview.js";
+import { renderOverview, renderPendingChanges, renderUnknownMode } from "./overview.js";
 import { fetchJson, formatNumber, setBanner, storeSessionToken } from "./page.js";
 
 const POLL_INTERVAL_MS = 1000;
+const GOVERNANCE_INTERVAL_MS = 10_000;
 /** An older overview is out of date, even if no call has failed: one may hang. */
 const MAX_AGE_MS = 4000;
 
@@ -13,6 +14,7 @@ const main = document.querySelector("main");
 /** When the shown overview was requested. The wall clock also counts the time that the machine slept. */
 let requestedAtMs = Date.now();
 let errorMessage = "";
+let governanceRequestedAtMs = 0;
 
 async function refreshPage() {
   const startMs = Date.now();
@@ -24,6 +26,10 @@ async function refreshPage() {
   updateCharts(overview);
   refreshLatestEntries(overview.status.entry_count);
   repeatFailedReads();
+  if (Math.abs(startMs - governanceRequestedAtMs) >= GOVERNANCE_INTERVAL_MS) {
+    governanceRequestedAtMs = startMs;
+    fetchJson("api/pending-changes").then(renderPendingChanges, (error) => renderPendingChanges([error.message]));
+  }
 }
 
 function renderAge() {

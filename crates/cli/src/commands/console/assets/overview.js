@@ -29,6 +29,13 @@ export function renderOverview(overview) {
   [...list.children].slice(validators.length).forEach((tile) => tile.remove());
 }
 
+/** The list is replaced only when it changes, so that a selected proposal id stays selected. */
+export function renderPendingChanges(lines) {
+  const list = getElement("pending-changes");
+  getElement("governance").hidden = lines.length === 0;
+  if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => createElement("li", "", line)));
+}
+
 export function renderUnknownMode() {
   getElement("mode").className = "figure";
   setText("mode", "Unknown");

@@ -1,0 +1,56 @@
+//! `kiravale upgrade`. It works whether or not the validator runs.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use kiravale_ledger::check_format;
+use kiravale_types::governance::PROTOCOL_VERSION;
+
+use crate::DataDirectory;
+use crate::storage::data_directory::check_owner;
+use crate::storage::next_binary::{NextBinary, STAGED_LINK, store_staged_link};
+
+/// Lets the binary at `path` prepare `data_directory`, and makes it the staged binary.
+pub fn stage_binary(data_directory: &Path, path: &Path) -> Result<NextBinary> {
+    check_directory(data_directory)?;
+    let binary = NextBinary::probe_path(path, data_directory)?;
+    ensure!(
+        binary.protocol > PROTOCOL_VERSION,
+        "{path:?} has validator protocol {}, and this command has {PROTOCOL_VERSION}. Run the command \
+         of the validator's current release; a binary of the same protocol needs only a restart",
+        binary.protocol
+    );
+    let mut command = Command::new(&binary.path);
+    command.args(["upgrade", "prepare", "--data-directory"]).arg(data_directory);
+    let status = command.stdin(Stdio::null()).status()?;
+    ensure!(
+        status.success(),
+        "{path:?} cannot use {data_directory:?} ({status}), so it is not staged"
+    );
+    store_staged_link(data_directory, Some(path))
+        .with_context(|| format!("cannot write {:?}", data_directory.join(STAGED_LINK)))?;
+    Ok(binary)
+}
+
+/// Removes the staged binary's link, and returns whether there was one.
+pub fn withdraw_binary(data_directory: &Path) -> Result<bool> {
+    check_directory(data_directory)?;
+    let link_path = data_directory.join(STAGED_LINK);
+    let is_staged = link_path.symlink_metadata().is_ok();
+    store_staged_link(data_directory, None)
+        .with_context(|| format!("cannot remove {link_path:?}"))?;
+    Ok(is_staged)
+}
+
+/// Runs in the binary that is being staged, beside the running validator. It checks that this release
+/// can read the configuration, the keys and the ledger's format. Format 4 needs no side files.
+pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
+    DataDirectory::read_unlocked(data_directory)?.read_storage_key()?;
+    Ok(check_format(&data_directory.join(DataDirectory::LEDGER_DIRECTORY))?)
+}
+
+fn check_directory(path: &Path) -> Result<()> {
+    check_owner(path, &path.join(DataDirectory::VERSION_FILE))?;
+    DataDirectory::read_unlocked(path).map(drop)
+}

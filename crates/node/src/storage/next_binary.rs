@@ -1,0 +1,82 @@
+//! The files of a data directory that name a binary of a later protocol (G7).
+//!
+//! Each is a symbolic link to that binary. Every release reads them, so their format is frozen. The
+//! activation renames [`STAGED_LINK`] to [`ACTIVE_LINK`], which an earlier binary follows at its start.
+
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use kiravale_ledger::{Disk, FileSystem};
+
+pub(crate) const STAGED_LINK: &str = "staged-binary";
+pub(crate) const ACTIVE_LINK: &str = "active-binary";
+
+/// An installed `kiravale` binary that this machine can execute.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NextBinary {
+    /// Its absolute path, without symbolic links.
+    pub path: PathBuf,
+    /// Its validator protocol.
+    pub protocol: u16,
+}
+
+impl NextBinary {
+    /// Executes the binary at `path` to ask for its protocol.
+    pub(crate) fn probe_path(path: &Path, data_directory: &Path) -> Result<Self> {
+        let path = path.canonicalize().with_context(|| format!("cannot find {path:?}"))?;
+        // Write access to the data must not suffice to run code with the validator's key.
+        let entries = fs::read_dir(data_directory)?.filter_map(|it| Some(it.ok()?.path()));
+        let directories = entries.chain([data_directory.to_owned()]).filter(|it| it.is_dir());
+        ensure!(
+            !directories.filter_map(|it| it.canonicalize().ok()).any(|it| path.starts_with(it)),
+            "{path:?} is inside the data directory; install it outside"
+        );
+        ensure!(
+            path.metadata()?.mode() & 0o002 == 0,
+            "every user can modify {path:?}; run `chmod o-w`"
+        );
+        let mut command = Command::new(&path);
+        command.args(["upgrade", "protocol"]).current_dir("/").stdin(Stdio::null());
+        let output = command.output().with_context(|| format!("cannot execute {path:?}"))?;
+        let protocol = String::from_utf8_lossy(&output.stdout).trim().parse().ok();
+        let protocol = (protocol.filter(|_| output.status.success())).with_context(|| {
+            format!("{path:?} is no working kiravale binary of release 0.4.0 or later")
+        })?;
+        Ok(Self { path, protocol })
+    }
+
+    /// Returns the binary that the link `name` of `data_directory` names, if that link exists.
+    pub(crate) fn probe_link(data_directory: &Path, name: &str) -> Result<Option<Self>> {
+        let link_path = data_directory.join(name);
+        let binary = match fs::read_link(&link_path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => Err(error.into()),
+            Ok(target) => Self::probe_path(&data_directory.join(target), data_directory),
+        };
+        binary.map(Some).with_context(|| format!("cannot use the symbolic link {link_path:?}"))
+    }
+}
+
+/// Durably makes `path` the staged binary, or removes the link if it is `None`.
+pub(crate) fn store_staged_link(data_directory: &Path, path: Option<&Path>) -> io::Result<()> {
+    let (disk, link_path) = (Disk::default(), data_directory.join(STAGED_LINK));
+    match path {
+        Some(path) => {
+            let temporary_path = link_path.with_added_extension("tmp");
+            disk.remove_file(&temporary_path)?;
+            symlink(std::path::absolute(path)?, &temporary_path)?;
+            fs::rename(temporary_path, link_path)?;
+        }
+        None => disk.remove_file(&link_path)?,
+    }
+    fs::File::open(data_directory)?.sync_all()
+}
+
+/// Durably makes the staged binary the one that each start executes.
+pub(crate) fn activate_staged_link(data_directory: &Path) -> io::Result<()> {
+    fs::rename(data_directory.join(STAGED_LINK), data_directory.join(ACTIVE_LINK))?;
+    fs::File::open(data_directory)?.sync_all()
+}
