@@ -97,6 +97,9 @@ pub enum FaultKind {
     RotateKey {},
     AddValidator {},
     RemoveValidator {},
+    Upgrade {
+        binary: std::path::PathBuf,
+    },
     EmptyDisk {},
     OldDisk {
         backup_age_bytes: u64,

@@ -78,6 +78,9 @@ impl Injector<'_> {
                 }
                 return Ok(());
             }
+            FaultKind::Upgrade { binary } => {
+                return self.upgrade_validators(&targets, binary).await;
+            }
             FaultKind::AddValidator {} => return self.add_validator(targets[0]).await,
             FaultKind::RemoveValidator {} => return self.remove_validator(targets[0]).await,
             FaultKind::EditHistory { .. } => return self.hold_edit(active).await,

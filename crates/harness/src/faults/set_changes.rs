@@ -1,18 +1,21 @@
-//! Changes of the validator set by governance entries: key rotations, additions and removals.
+//! Changes of the validator set by governance entries: key rotations, additions, removals and upgrades.
 
+use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use kiravale_client::{Client, ClientConfig};
 use kiravale_cluster::ClusterDirectory;
-use kiravale_node::DataDirectory;
+use kiravale_node::{DataDirectory, stage_binary};
 use kiravale_types::governance::{
     Addresses, GovernanceAction, GovernanceEntry, Proposal, ProvenKey, ValidatorKeys,
 };
 use kiravale_types::key_file::write_key_file;
 use kiravale_types::{SecretKey, ValidatorIndex};
-use tokio::time::timeout_at;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout_at};
 
 use super::Injector;
 use crate::bench::PROGRESS_TIMEOUT;
@@ -56,15 +59,38 @@ impl Injector<'_> {
         self.wait_for_set_size(validator.as_usize()).await
     }
 
+    /// Stages `binary` on `validators`, approves its protocol, and returns once that is active.
+    pub(super) async fn upgrade_validators(
+        &self,
+        validators: &[ValidatorIndex],
+        binary: &Path,
+    ) -> Result<()> {
+        let mut protocol = 0;
+        for &validator in validators {
+            let (directory, binary) = (self.get_data_directory(validator), binary.to_owned());
+            protocol = spawn_blocking(move || stage_binary(&directory, &binary)).await??.protocol;
+        }
+        self.approve_action(GovernanceAction::ActivateProtocol { protocol }).await?;
+        let client = self.create_governance_client(ValidatorIndex(0))?;
+        let wait = async {
+            while !client.get_registry(None).await.is_ok_and(|it| it.protocol.active == protocol) {
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let result = timeout_at((self.end + PROGRESS_TIMEOUT).into(), wait).await;
+        result.with_context(|| format!("protocol {protocol} did not become active"))
+    }
+
+    fn create_governance_client(&self, member: ValidatorIndex) -> Result<Client> {
+        let cluster = self.setup.environment.get_cluster();
+        let key = Arc::new(cluster.get_directory().read_governance_key(member)?);
+        Ok(Client::new(cluster.get_consortium().clone(), key, ClientConfig::default())?)
+    }
+
     /// The first q members propose and approve `action`.
     async fn approve_action(&self, action: GovernanceAction) -> Result<()> {
-        let cluster = self.setup.environment.get_cluster();
-        let (directory, consortium) = (cluster.get_directory(), cluster.get_consortium());
-        let committee = consortium.get_committee();
-        let create_client = |member| -> Result<Client> {
-            let key = Arc::new(directory.read_governance_key(member)?);
-            Ok(Client::new(consortium.clone(), key, ClientConfig::default())?)
-        };
+        let committee = self.setup.environment.get_cluster().get_consortium().get_committee();
+        let create_client = |member| self.create_governance_client(member);
         let members = committee.iter_validators().take(committee.get_quorum());
         let clients = members.map(create_client).collect::<Result<Vec<_>>>()?;
         let proposal = GovernanceEntry::Propose(action.clone());
