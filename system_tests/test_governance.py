@@ -85,6 +85,7 @@ def test_documented_life_cycle_loses_no_record(consortium: Consortium) -> None:
     consortium.run_command(*without_changes, "second.json")
     consortium.run_script("jq '{version: 1, entry, merkle_path, head}' second.json > plain.json")
     consortium.run_command(*without_changes, "plain.json", expected_code=3)
+    consortium.run_command(*without_changes, "compact.json", expected_code=3)
     revoked_submission = "--key bank-2/shipping.key --kind payment_release --trade-id T --payload x"
     output = consortium.run_script(f"! kiravale submit {revoked_submission} 2>&1")
     assert "is revoked" in output

@@ -23,6 +23,9 @@ pub struct RecordArguments {
     /// Write the commit certificate to this new file
     #[arg(long, value_name = "FILE")]
     certificate_output: Option<PathBuf>,
+    /// Omit the changes of the validator set from that file. Its verifier then needs validator-sets.json
+    #[arg(long, requires = "certificate_output")]
+    compact: bool,
     /// Write the payload's bytes to this new file
     #[arg(long, value_name = "FILE")]
     payload_output: Option<PathBuf>,
@@ -36,6 +39,7 @@ pub struct RecordOutput {
     certificate_file: Option<OutputFile>,
     payload_file: Option<OutputFile>,
     is_json: bool,
+    is_compact: bool,
 }
 
 struct RecordText<'a> {
@@ -56,6 +60,7 @@ impl RecordArguments {
             certificate_file: create(&self.certificate_output)?,
             payload_file: create(&self.payload_output)?,
             is_json: self.json,
+            is_compact: self.compact,
         })
     }
 }
@@ -69,7 +74,11 @@ impl RecordOutput {
     ) -> Result<()> {
         let certificate = &consortium.attribute_certificate(certificate.clone());
         if let Some(file) = self.certificate_file {
-            file.write_content(format_json(&certificate.clone().into_lowest_version()))?;
+            let mut certificate = certificate.clone();
+            if self.is_compact {
+                certificate.set_changes.clear();
+            }
+            file.write_content(format_json(&certificate.into_lowest_version()))?;
         }
         if let Some(file) = self.payload_file {
             require_record(certificate, consortium)?;
