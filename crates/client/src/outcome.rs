@@ -45,7 +45,9 @@ impl Future for Submission {
         let result = ready!(self.outcome.poll_unpin(context)).unwrap_or(Err(Error::Closed));
         Poll::Ready(match (&self.retried_record, result) {
             (Some(record), Ok(certificate)) => compare_content(record, certificate),
-            (Some(record), Err(Error::Conflict(it))) => compare_content(record, *it),
+            (Some(record), Err(Error::Conflict(it) | Error::StreamRejected(it))) => {
+                compare_content(record, *it)
+            }
             (_, result) => result,
         })
     }

@@ -225,6 +225,10 @@ fn verify_certificate(
     head: Option<Arc<CertifiedHead>>,
 ) -> Result<CommitCertificate, Cause> {
     let bytes = match submitted {
+        Some(request) if message.request.is_empty() && request.has_updates() => request
+            .with_outcome(&kiravale_types::encoding::decode(&message.stream_outcome)?)
+            .as_bytes()
+            .clone(),
         Some(request) if message.request.is_empty() => request.strip_hint().as_bytes().clone(),
         _ => message.request,
     };

@@ -130,6 +130,7 @@ impl Target for ResponseTarget {
         let query = SearchQuery::MemberRequest { member, request_id: key.request_id };
         let absent = ServedSearch::new_empty(query, Position(head.header.entry_count));
         let encode_certificate = |stored: &CommitCertificate| v1::Certificate {
+            stream_outcome: Default::default(),
             shared_hash_count: 0,
             retry_client: Default::default(),
             position: stored.entry.position.0,

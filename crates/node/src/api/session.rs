@@ -319,9 +319,7 @@ impl Session {
             }
             Decision::RecordedUnauthorized { submitted, position, head } => {
                 let is_submitted = |recorded: &Request| {
-                    recorded.get_signature() == submitted.get_signature()
-                        && recorded.to_envelope() == submitted.to_envelope()
-                        && submitted.verify_payload().is_ok()
+                    recorded.is_entry_of(&submitted) && submitted.verify_payload().is_ok()
                 };
                 match self.read_certificate(charge, position, head).await {
                     Some(certificate) if is_submitted(&certificate.entry.request) => {

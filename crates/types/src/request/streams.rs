@@ -64,6 +64,12 @@ impl Request {
         }
     }
 
+    /// Returns whether this entry has the envelope and the signature of `submission`.
+    pub fn is_entry_of(&self, submission: &Self) -> bool {
+        self.get_envelope_bytes() == submission.get_envelope_bytes()
+            && self.get_signature() == submission.get_signature()
+    }
+
     /// Returns the entry that `outcome` makes of this request, which has updates and is no rejection.
     pub fn with_outcome(&self, outcome: &StreamOutcome) -> Self {
         debug_assert_eq!(self.get_entry_bytes()[0], STREAM_VERSION);

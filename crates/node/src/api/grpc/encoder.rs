@@ -47,6 +47,11 @@ impl ResponseEncoder {
                 let recorded = &certificate.entry.request;
                 if *recorded == submitted {
                     message.request.clear();
+                } else if let Some(outcome) = recorded.get_stream_outcome()
+                    && recorded.is_entry_of(&submitted)
+                {
+                    (message.request, message.stream_outcome) =
+                        (Bytes::new(), encode(&outcome).into());
                 } else if recorded.get_client() != submitted.get_client() {
                     message.retry_client = Bytes::copy_from_slice(&submitted.get_client().0);
                 }

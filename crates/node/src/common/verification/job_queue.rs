@@ -142,6 +142,9 @@ impl FairQueue {
 
 /// Returns the time that verifying `requests` takes, in units of one signature.
 pub(super) fn estimate_cost(requests: &[Request]) -> usize {
-    let costs = requests.iter().map(|request| 1 + request.as_bytes().len() / BYTES_PER_SIGNATURE);
+    let costs = requests.iter().map(|request| {
+        let name_proof_count = request.iter_updates().filter_map(|it| it.name_proof).count();
+        1 + name_proof_count + request.as_bytes().len() / BYTES_PER_SIGNATURE
+    });
     costs.sum::<usize>().max(1)
 }
