@@ -39,6 +39,20 @@ A plain rotation lets lane 1 precede lane 2 in 30 of 31 blocks. Reversing every 
 Updates use the chains of ordered mode, keyed by their first call, so links, retries after a restart and withdrawal exist once. An update that expects
 no later version than the pending one is not linked: two callers of one client that compete each get a certified outcome.
 
+## Measurements
+
+One run each, on 10 cores of a machine and a disk that builds shared, so the latencies are noisy.
+
+| Run | Result |
+|---|---|
+| `stream_races.toml` | 106,054 races and 265,132 rejections through 8 mode switches, with no violation |
+| 50,000 pipelined updates of one stream, 400 bytes each, four validators | Python 11,200 to 11,700 a second in three runs; `submit --file` 12,400 |
+| The proof of that stream, 191 MB | 3.3 s to read and 2.8 s to verify. `--last` takes 18 ms |
+| `many_streams.toml` at a tenth: 5 million streams | p99 175 ms, 3.5 cores, 547 MB resident. Plain records on an empty ledger: 92 ms, 2.7 cores, 352 MB |
+
+A look-up in that last run decoded all 36 states of its page, and now decodes one; that gain is not measured. Cold look-ups still run one by one on the builder's
+thread. The next step would be to start them when a batch arrives. `peak_streams.toml` has no result, because its only run filled the disk.
+
 ## Not built
 
 A quorum cannot reassign a stream yet. Action 18 would make a governance entry a version, which has no place for the previous position.

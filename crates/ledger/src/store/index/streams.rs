@@ -4,13 +4,15 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::Position;
 use kiravale_types::stream::{StreamId, StreamState};
 
 use super::run::{RunKind, RunRecord};
 use super::{KeyHasher, Memtable, Run, RunDirectory};
 
-pub(super) type StreamRecord = (StreamId, StreamState);
+/// The state stays encoded and padded, so a look-up decodes only one record of its page.
+pub(super) type StreamRecord = (StreamId, [u8; StreamState::MAX_BYTES]);
 
 impl RunRecord for StreamRecord {
     const MAX_BYTES: usize = size_of::<StreamId>() + StreamState::MAX_BYTES;
@@ -20,7 +22,8 @@ impl RunRecord for StreamRecord {
     }
 
     fn coalesce_records(self, next: Self) -> Option<Self> {
-        (self.0 == next.0).then(|| std::cmp::max_by_key(self, next, |record| record.1.version))
+        (self.0 == next.0)
+            .then(|| std::cmp::max_by_key(self, next, |record| decode_state(record).version))
     }
 }
 
@@ -28,7 +31,11 @@ impl RunDirectory {
     /// Durably writes the streams of `memtable`, which has at least one, as run `id`.
     pub fn write_streams(&self, id: u64, memtable: &Memtable) -> io::Result<Run> {
         let max_position = memtable.streams.values().map(|state| state.last_position).max();
-        let records = memtable.streams.iter().map(|(&id, &state)| (id, state));
+        let records = memtable.streams.iter().map(|(&id, state)| {
+            let mut bytes = [0; StreamState::MAX_BYTES];
+            state.serialize(&mut &mut bytes[..]).expect("a state has at most MAX_BYTES");
+            (id, bytes)
+        });
         self.write_records(id, RunKind::Streams(max_position.unwrap_or_default()), records)
     }
 }
@@ -41,7 +48,8 @@ pub fn search_stream_runs(
 ) -> io::Result<Option<StreamState>> {
     let (hash, mut records) = (hasher.hash_bytes(&id.0), Vec::<StreamRecord>::new());
     for run in runs.iter().rev() {
-        let may_be_newer = |max: Position| records.iter().all(|it| it.1.last_position < max);
+        let may_be_newer =
+            |max: Position| records.iter().all(|it| decode_state(it).last_position < max);
         match run.descriptor.kind {
             RunKind::Streams(max_position) if may_be_newer(max_position) => {
                 run.find_records(&id.0, hash, hasher, &mut records)?
@@ -49,5 +57,9 @@ pub fn search_stream_runs(
             _ => break,
         }
     }
-    Ok(records.into_iter().map(|(_, state)| state).max_by_key(|state| state.version))
+    Ok(records.iter().map(decode_state).max_by_key(|state| state.version))
+}
+
+fn decode_state((_, bytes): &StreamRecord) -> StreamState {
+    StreamState::deserialize(&mut &bytes[..]).expect("its page has this validator's MAC")
 }
