@@ -81,6 +81,11 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Certificate" }
         "404": { $ref: "#/components/responses/Absent" }
+        "409":
+          description: The request failed a condition of a stream.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Conflict" }
         default: { $ref: "#/components/responses/Error" }
   /v1/lookups:
     post:
@@ -154,6 +159,7 @@ paths:
           explode: false
           description: Records of other kinds come without `payload_base64`. Their envelopes prove that no match is missing.
           schema: { type: array, items: { $ref: "#/components/schemas/Kind" } }
+        - { name: stream_writer, in: query, description: "A member id. Only the records of its streams have payloads.", schema: { type: integer } }
         - name: clients
           in: query
           explode: false
@@ -188,7 +194,7 @@ paths:
         - { name: end_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
         - $ref: "#/components/parameters/AllowStale"
       responses:
-        "200":
+        "200": &page
           description: At most 128 entries. An element with `version` 1 and `head` added is a commit certificate.
           content:
             application/json:
@@ -208,6 +214,22 @@ paths:
                         entry: { $ref: "#/components/schemas/Entry" }
                         merkle_path: { $ref: "#/components/schemas/Proof" }
                   receipt_signature: { $ref: "#/components/schemas/Signature" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/streams/{stream_id}:
+    get:
+      operationId: GetStream
+      summary: List the last records of one stream before a position
+      description: |
+        `docs/formats.md` derives the id from the name. Take the highest version among f + 1 validators' answers.
+        For the preceding page, pass the first position of this one as `end_position`.
+      parameters:
+        - $ref: "#/components/parameters/RecentHead"
+        - { name: stream_id, in: path, required: true, schema: { $ref: "#/components/schemas/Hex32" } }
+        - { name: end_position, in: query, schema: { $ref: "#/components/schemas/U64" } }
+        - { name: max_count, in: query, schema: { type: integer, minimum: 1, maximum: 128, default: 1 } }
+        - $ref: "#/components/parameters/AllowStale"
+      responses:
+        "200": *page
         default: { $ref: "#/components/responses/Error" }
   /v1/checkpoints/{size}/signature:
     get:
@@ -423,14 +445,14 @@ components:
       enum: [letter_of_credit, shipment_handoff, payment_release, handover, seal, rejoin, evidence, governance, set_change]
     Request:
       $ref: "#/components/schemas/ServedRequest"
-      required: [payload_base64]
+      anyOf: [{ required: [payload_base64] }, { required: [rejection] }]
     ServedRequest:
       type: object
       description: Only a filter of `/v1/follow` omits the payload.
       additionalProperties: false
-      required: [envelope, signature]
+      oneOf: [{ required: [envelope, signature] }, { required: [rejection] }]
       properties:
-        envelope:
+        envelope: &envelope
           type: object
           additionalProperties: false
           required: [ledger_id, client, request_id, expires_at, kind, trade_id, payload_length, payload_digest]
@@ -444,8 +466,52 @@ components:
             trade_id: { type: string, maxLength: 128, description: "At most 128 bytes of UTF-8. `docs/formats.md` has the rule for new records" }
             payload_length: { type: integer, minimum: 0, maximum: 262144 }
             payload_digest: { $ref: "#/components/schemas/Hex32" }
+            streams: { type: array, maxItems: 8, items: { $ref: "#/components/schemas/StreamUpdate" } }
         signature: { $ref: "#/components/schemas/Signature" }
         payload_base64: { type: string, contentEncoding: base64 }
+        applied:
+          type: object
+          description: In the entry of a record with streams.
+          required: [writer, updates]
+          properties:
+            writer: { type: integer }
+            updates:
+              type: array
+              items:
+                type: object
+                properties:
+                  version: { $ref: "#/components/schemas/U64" }
+                  previous_position: &optional_u64 { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/U64" }] }
+                  previous_writers: { $ref: "#/components/schemas/Writers" }
+        rejection:
+          type: object
+          description: In place of all other fields, in the entry of a request that failed a condition.
+          required: [envelope, signature, cause]
+          properties:
+            envelope: *envelope
+            signature: { $ref: "#/components/schemas/Signature" }
+            cause:
+              type: object
+              properties:
+                update_index: { type: integer }
+                reason: { enum: [version, writer, owner] }
+                version: { $ref: "#/components/schemas/U64" }
+                last_position: *optional_u64
+                last_writer: { type: [integer, "null"] }
+    StreamUpdate:
+      type: object
+      additionalProperties: false
+      required: [name_key]
+      properties:
+        owner: { type: [integer, "null"] }
+        name_key: { $ref: "#/components/schemas/Hex32" }
+        expected_version: *optional_u64
+        next_writers: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Writers" }] }
+        name_proof: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Signature" }] }
+    Writers:
+      oneOf:
+        - enum: [nobody, anyone]
+        - { type: object, required: [members], properties: { members: { type: array, maxItems: 16, items: { type: integer } } } }
     Entry:
       type: object
       required: [position, height, timestamp, request]
@@ -526,8 +592,9 @@ components:
         committed: { $ref: "#/components/schemas/Certificate" }
     Conflict:
       type: object
-      required: [conflict]
+      oneOf: [{ required: [conflict] }, { required: [stream_rejected] }]
       properties:
+        stream_rejected: { $ref: "#/components/schemas/Certificate" }
         conflict: { $ref: "#/components/schemas/Certificate" }
     RefusalReason:
       enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout]

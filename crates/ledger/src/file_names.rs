@@ -44,6 +44,7 @@ impl DirectoryKind {
             Self::Segments => is_numbered(8, "segment"),
             Self::Index => {
                 is_numbered(8, "keys")
+                    || is_numbered(8, "streams")
                     || is_numbered(8, "filter")
                     || INDEX_FILES.into_iter().any(has_name)
                     || stem

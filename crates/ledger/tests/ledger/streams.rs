@@ -194,6 +194,8 @@ fn an_edited_deleted_or_older_file_changes_no_state() {
     runs.retain(|path| path.extension().is_some_and(|it| it == "streams"));
     runs.sort();
     assert!(runs.len() >= 2);
+    let name = runs[0].file_name().unwrap().to_str().unwrap();
+    assert!(kiravale_ledger::DirectoryKind::Index.has_file_name(name));
     let open_edited_copy = |edit: &dyn Fn(PathBuf)| {
         let (copy, options) = (copy_directory(directory.path()), build_options());
         edit(copy.path().to_owned());
