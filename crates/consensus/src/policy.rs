@@ -83,10 +83,10 @@ pub const SLOW_BUILD_RETENTION_FACTOR: u32 = 4;
 /// The fsyncs that a commit waits for in series: of the proposal and of both votes.
 pub const SYNCS_PER_COMMIT: u32 = 3;
 /// The part of the uplink for batches. The remainder is for parity, headers, votes and replies.
-pub const BATCH_UPLINK_FRACTION: f64 = 0.7;
+pub const BATCH_UPLINK_FRACTION: f64 = 0.8;
 /// The part of the batches' uplink that all lanes together may use. No scheduler gives votes priority on
 /// a downlink, so it needs more slack.
-pub const DOWNLINK_FRACTION: f64 = 0.8;
+pub const DOWNLINK_FRACTION: f64 = 0.95;
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.
@@ -112,6 +112,11 @@ pub const COPY_FRACTION: f64 = 0.5;
 /// One thread encrypts all copies, so in that part an uplink counts as at most this multiple of the
 /// lanes' total rate, which is what the average validator sends.
 pub const MAX_UPLINK_FACTOR: u64 = 4;
+/// A lane that is not busy sends direct copies up to this fraction of the lanes' total rate.
+pub const AVERAGE_COPY_FRACTION: f64 = 0.95;
+/// A relay forwards at most this multiple of that total rate, or of the reservations. Higher quotas
+/// would only let faulty owners fill the downlinks.
+pub const MAX_RELAY_FACTOR: f64 = 1.25;
 /// How far the copies may run ahead of those rates.
 pub const COPY_BURST: Duration = ms(30);
 /// The fewest copies of a batch that its owner sends: one to the leader, and three to relays.

@@ -1,12 +1,14 @@
 //! F3, F6 and F7 on one core, whose peers fill a lane or report extreme values.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kiravale_consensus::{
-    Action, Announcement, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat, Message,
-    Now, Parameters, Recipient, Record, RecoveredState, RelayHeader, StateRecord, Validator,
+    Action, Announcement, Backlogs, BftProposal, Config, Event, FetchItem, FlowReport, Heartbeat,
+    LinkRates, Message, Now, Parameters, Recipient, Record, RecoveredState, RelayHeader,
+    StateRecord, Validator,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
@@ -614,4 +616,51 @@ fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
             actions.filter(|it| matches!(it, Action::Send(_, Message::Head(_)))).count();
         assert!(expected_counts.contains(&head_count), "head_count is {head_count}");
     }
+}
+
+#[test]
+fn grants_relay_quotas_and_answers_follow_the_measured_link() {
+    let consortium = TestConsortium::new(4, 0);
+    let batches = sign_chain(&consortium, 1, 64);
+    let fetch = Message::Fetch(vec![FetchItem::Chain(*batches[63].get_id(), 63)]);
+    let records = batches.into_iter().map(Record::Batch).collect();
+    let mut core = Core::start(consortium, NonZeroU32::new(1000), records);
+    let link_rates = Some(LinkRates { uplink: 100_000, downlink: 30_000, replies: 0 });
+    core.run_step([Event::Backlog(Backlogs { link_rates, ..Backlogs::default() })]);
+    let (mut answer_bytes, mut flow) = (0, FlowReport::default());
+    for action in (0..100).flat_map(|_| core.run_step([Event::Message(OWNER, fetch.clone())])) {
+        match action {
+            Action::SendBatch(_, batch, ..) => answer_bytes += batch.get_packed_bytes().len(),
+            Action::Send(_, Message::Heartbeat(heartbeat)) => flow = heartbeat.flow,
+            _ => {}
+        }
+    }
+    // The uplink carries 1,000,000 bytes in these 10 s.
+    assert!((250_000..500_000).contains(&answer_bytes), "answer_bytes is {answer_bytes}");
+    assert!((5000..30_000).contains(&flow.grant_bytes_s), "{flow:?}");
+    assert!((10_000..100_000).contains(&flow.relay_quota_bytes_s), "{flow:?}");
+}
+
+/// A quarter of 40 Mbit/s carries 12 batches of the assumed 32 KiB in a round trip. No holder answers.
+#[test]
+fn lanes_take_turns_in_a_fetch_window_of_one_round_trip() {
+    let mut core = Core::start(TestConsortium::new(31, 0), NonZeroU32::new(40), Vec::new());
+    let id = *sign_chain(&core.consortium, 1, 1)[0].get_id();
+    let events = (1..31).map(ValidatorIndex).map(|owner| {
+        let announce =
+            |sequence| Announcement { id: BatchId { owner, sequence, ..id }, is_verified: false };
+        Event::Message(owner, Message::Announcements((0..4).map(announce).collect()))
+    });
+    let get_holder = |action| match action {
+        Action::Send(Recipient::One(holder), Message::Fetch(_)) => Some(holder),
+        _ => None,
+    };
+    let mut asked_owners = BTreeSet::new();
+    for _ in 0..60 {
+        let owners =
+            Vec::from_iter(core.run_step(events.clone()).into_iter().filter_map(get_holder));
+        assert!(owners.len() <= 4, "{} lanes are fetched at once", owners.len());
+        asked_owners.extend(owners);
+    }
+    assert_eq!(asked_owners.len(), 30);
 }

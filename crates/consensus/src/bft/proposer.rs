@@ -136,7 +136,11 @@ impl Bft {
             parent
         };
         inputs.tips = if self.current.is_open {
-            context.lanes.select_available_tips(&context.env, &parent)
+            context.lanes.select_available_tips(
+                &context.env,
+                &parent,
+                self.timeouts.has_open_view_failed(),
+            )
         } else {
             context.lanes.select_received_tips(&context.env, &parent)
         };

@@ -117,7 +117,7 @@ impl Environment {
             let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
             let is_own = batch.get_id().owner == self.config.own_index;
             self.grants.record_sent_copies(
-                copy_count * batch.as_bytes().len(),
+                copy_count * batch.get_packed_bytes().len(),
                 is_own,
                 self.get_time(),
             );
@@ -198,7 +198,8 @@ impl Environment {
     /// Sends the fetches that are due, and returns the poll's actions.
     pub fn finish_poll(&mut self) -> Vec<Action> {
         let (round_trip, now) = (self.timing.quorum_round_trip, self.get_time());
-        for (peer, items) in self.fetcher.take_due_requests(&self.peers, round_trip, now) {
+        let rate = self.grants.downlink_rate;
+        for (peer, items) in self.fetcher.take_due_requests(&self.peers, round_trip, rate, now) {
             self.send(Recipient::One(peer), Message::Fetch(items));
         }
         self.is_due(self.fetcher.get_deadline());

@@ -58,6 +58,7 @@ impl Uplink {
             env.backlog.lane_backlog.saturating_sub(elapsed).max(lane_backlog);
         let backlog = env.backlog.mean.max(lane_backlog);
         self.own_demand = self.own_lane.measure_demand(env);
+        env.grants.set_link_rates(&env.config, env.backlog.reported.link_rates, env.get_time());
         env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
         self.own_lane.send_window.update_limit(env, elapsed);
         self.own_lane.update_rate(env);
@@ -91,7 +92,7 @@ impl Uplink {
             let get_parent = |child: &&Batch| lanes.get_batch(&child.get_parent_id()?);
             let chain = std::iter::successors(lanes.get_batch(&id), get_parent);
             for batch in chain.take(MAX_CHAIN_LENGTH.min(1 + ancestor_count)) {
-                let byte_count = batch.as_bytes().len();
+                let byte_count = batch.get_packed_bytes().len();
                 *sent_bytes += byte_count;
                 if *sent_bytes > max_bytes || !self.answer_budget.try_spend(env, peer, byte_count) {
                     break;
@@ -126,7 +127,7 @@ impl Uplink {
             for batch in
                 self.own_lane.send_window.iter_sent_since(time).filter_map(|id| lanes.get_batch(id))
             {
-                if self.answer_budget.try_spend(env, peer, batch.as_bytes().len()) {
+                if self.answer_budget.try_spend(env, peer, batch.get_packed_bytes().len()) {
                     env.push_action(Action::SendBatch(
                         Recipient::One(peer),
                         batch.clone(),

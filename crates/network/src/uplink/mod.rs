@@ -180,8 +180,9 @@ impl Uplink {
         let previous = std::mem::replace(sent_bytes, current);
         let count_bytes = |class| current[class as usize] - previous[class as usize];
         let total_bytes = TrafficClass::ALL.into_iter().map(count_bytes).sum();
-        let control_bytes = count_bytes(TrafficClass::Control);
-        let sent = SentTraffic { duration, total_bytes, control_bytes };
+        let [control_bytes, reply_bytes] =
+            [TrafficClass::Control, TrafficClass::Reply].map(count_bytes);
+        let sent = SentTraffic { duration, total_bytes, control_bytes, reply_bytes };
         meter.end_interval(sent, fault_limit, thread_backlog);
         self.0.bytes_per_s.store(meter.get_pace() as u64, Ordering::Relaxed);
     }

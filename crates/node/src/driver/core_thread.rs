@@ -243,8 +243,14 @@ impl Dispatcher {
     fn measure_backlog(&self, core: &CoreHandle) -> Backlogs {
         let processor = core.take_input_backlog().max(self.transport.get_thread_backlog());
         let rates = self.transport.get_uplink().get_link_rates();
-        let link_rates = Some(LinkRates { uplink: rates.uplink, downlink: rates.downlink });
-        Backlogs { processor, uplink: self.transport.get_uplink_backlog(), link_rates }
+        let link_rates = Some(LinkRates {
+            uplink: rates.uplink,
+            downlink: rates.downlink,
+            replies: rates.replies,
+        });
+        let tcp_peers = (self.transport.get_connected_peers(Channel::Lane, &self.committee))
+            .difference(self.transport.get_datagram_peers(Channel::Lane, &self.committee));
+        Backlogs { processor, uplink: self.transport.get_uplink_backlog(), link_rates, tcp_peers }
     }
 
     fn dispatch_actions(&self, actions: Vec<Action>) {

@@ -5,12 +5,12 @@
 //! shares. Connections share a downlink equally, and control frames wait only for the router's
 //! buffer. Clients are at their member's site, and their own links have no limit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::{Message, Route};
+use kiravale_consensus::{LinkRates, Message, Route};
 use kiravale_types::{Batch, ValidatorIndex};
 use kiravale_workload::Workload;
 
@@ -23,6 +23,10 @@ use super::{LoadScheduler, Task};
 const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
 /// The pace of the uplink's scheduler, as a fraction of the link's speed.
 const UPLINK_UTILIZATION: f64 = 0.95;
+/// A validator has measured its link once that has had this backlog for [`MEASUREMENT_DURATION`].
+const MEASURABLE_BACKLOG: Duration = Duration::from_millis(20);
+/// An intercontinental round trip, and the two intervals that `LinkMeter` needs.
+const MEASUREMENT_DURATION: Duration = Duration::from_millis(500);
 const PACKET_PAYLOAD_BYTES: usize = 1280;
 const PACKET_HEADER_BYTES: usize = 84;
 /// On a lossy link, a frame between validators gets one parity packet per this many.
@@ -74,6 +78,8 @@ pub(super) struct Links {
     links: Vec<[SharedResource<Frame>; 2]>,
     /// By validator: the transmission time of the batches on its uplink.
     batch_backlogs: Vec<Duration>,
+    /// By validator.
+    meters: Vec<LinkMeterModel>,
     /// The transmission time of a byte. It is 0 on unlimited links.
     byte_time_ns: f64,
     /// One way, by the members of the source and of the destination.
@@ -88,6 +94,16 @@ pub(super) struct Links {
     pub(super) traffic: BTreeMap<&'static str, [u64; 2]>,
     /// The bytes so far with headers and parity, indexed as `links`.
     pub(super) wire_bytes: Vec<[u64; 2]>,
+}
+
+#[derive(Default, Clone)]
+struct LinkMeterModel {
+    /// The last time at which the link had no measurable backlog.
+    unloaded_at: Duration,
+    is_measured: bool,
+    /// The time and the wire bytes of each reply of the last [`MEASUREMENT_DURATION`].
+    replies: VecDeque<(Duration, usize)>,
+    reply_bytes: usize,
 }
 
 impl Frame {
@@ -118,6 +134,7 @@ impl Links {
                 })
                 .collect(),
             batch_backlogs: vec![Duration::ZERO; count],
+            meters: vec![LinkMeterModel::default(); count],
             byte_time_ns: workload.get_link_mbit_s().map_or(0.0, |mbit_s| 8e3 / mbit_s),
             delays: validators.clone().map(list_delays).collect(),
             added_delays: vec![Duration::ZERO; count],
@@ -147,6 +164,33 @@ impl Links {
     ) -> Duration {
         self.get_backlog(LinkId { validator, is_uplink: true }, now)
             .min(self.batch_backlogs[validator.as_usize()])
+    }
+
+    /// Returns `configured_rate` until the link of `validator` has been overloaded, and then its real rate.
+    pub(super) fn estimate_rates(
+        &mut self,
+        validator: ValidatorIndex,
+        configured_rate: u64,
+        now: Duration,
+    ) -> LinkRates {
+        let backlogs =
+            [false, true].map(|is_uplink| self.get_backlog(LinkId { validator, is_uplink }, now));
+        let meter = &mut self.meters[validator.as_usize()];
+        if backlogs.iter().all(|&backlog| backlog < MEASURABLE_BACKLOG) {
+            meter.unloaded_at = now;
+        }
+        meter.is_measured |= now >= meter.unloaded_at + MEASUREMENT_DURATION;
+        while let Some((_, byte_count)) =
+            meter.replies.pop_front_if(|(sent_at, _)| *sent_at + MEASUREMENT_DURATION <= now)
+        {
+            meter.reply_bytes -= byte_count;
+        }
+        let rate = match meter.is_measured {
+            true => configured_rate.min((1e9 / self.byte_time_ns) as u64),
+            false => configured_rate,
+        };
+        let replies = (meter.reply_bytes as f64 / MEASUREMENT_DURATION.as_secs_f64()) as u64;
+        LinkRates { uplink: rate, downlink: rate, replies }
     }
 
     pub(super) fn count_traffic(&mut self, kind: &'static str, count: usize, byte_count: usize) {
@@ -208,9 +252,14 @@ impl Links {
         time: Duration,
         scheduler: &mut LoadScheduler,
     ) {
-        self.wire_bytes[id.validator.as_usize()][usize::from(id.is_uplink)] +=
-            self.compute_wire_bytes(&frame) as u64;
+        let wire_bytes = self.compute_wire_bytes(&frame);
+        self.wire_bytes[id.validator.as_usize()][usize::from(id.is_uplink)] += wire_bytes as u64;
         if id.is_uplink {
+            if matches!(frame.destination, Endpoint::Client(_)) {
+                let meter = &mut self.meters[id.validator.as_usize()];
+                meter.replies.push_back((time, wire_bytes));
+                meter.reply_bytes += wire_bytes;
+            }
             self.propagate_frame(frame, time, scheduler);
         } else {
             scheduler.schedule_at(time, Task::Deliver(frame));

@@ -36,11 +36,10 @@ fn second_batch_with_one_sequence_number_is_not_pending() {
     });
 }
 
-/// F3: 70% of 1 Mbit/s carries 29,166 bytes a second to each of three peers. At that rate each request
+/// F3: 80% of 1 Mbit/s carries 33,333 bytes a second to each of three peers. At that rate each request
 /// is a batch of its own, whose header and signature count too.
 #[test]
 fn lane_sends_at_the_rate_of_its_uplink() {
-    const BATCH_OVERHEAD_BYTES: usize = 148;
     let limit_uplink = |settings: &mut Settings| {
         settings.parameters.uplink_mbit_s = 1.try_into().ok();
         settings.payload_bytes = 1000;
@@ -49,19 +48,22 @@ fn lane_sends_at_the_rate_of_its_uplink() {
         script.wait_for_optimistic_mode()?;
         let [a, b, ..] = script.assign_roles();
         let requests: Vec<_> = (0..150).map(|_| script.submit_new_request(a)).collect();
-        let batch_bytes = requests[0].as_bytes().len() + BATCH_OVERHEAD_BYTES;
+        let Payload::Batch(batch) = script.sign_batch(a, 0, &requests[..1]) else {
+            panic!("expected a batch")
+        };
+        let batch_bytes = batch.get_packed_bytes().len();
         let count_committed = |script: &Script| {
             requests.iter().filter_map(|it| script.find_position(b, &it.get_key())).count()
         };
         script.run_for_ms(1000)?;
         let first_count = count_committed(script);
-        assert!(first_count.abs_diff(29_166 / batch_bytes) <= 1, "first_count is {first_count}");
+        assert!(first_count.abs_diff(33_333 / batch_bytes) <= 1, "first_count is {first_count}");
         assert_eq!(script.read_status(a).free_window_bytes, 0);
         // Unlike the first second, the next five do not depend on the commit latency.
         script.run_for_ms(5000)?;
         let later_count = count_committed(script) - first_count;
         assert!(
-            later_count.abs_diff(5 * 29_166 / batch_bytes) <= 1,
+            later_count.abs_diff(5 * 33_333 / batch_bytes) <= 1,
             "later_count is {later_count}"
         );
         script.wait_until("all commit", |script| count_committed(script) == requests.len())?;

@@ -1,6 +1,7 @@
 //! L3, F6: fetches missing data from the nearest holder, then from the leader, then from several.
 
 mod selector;
+mod window;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -9,10 +10,12 @@ use std::time::Duration;
 use kiravale_types::{BatchId, ValidatorIndex, ValidatorSet};
 
 use self::selector::HolderSelector;
+use self::window::FetchWindow;
+pub(crate) use self::window::LaneKey;
 use crate::dissemination::peers::Peers;
 use crate::policy::{
     CATCH_UP_FETCH_DELAY, FETCH_DELAY, FETCH_LIFETIME, FETCH_MARGIN, FETCH_RETRY_DELAY,
-    MAX_FETCH_DELAY_FACTOR,
+    MAX_FETCH_DELAY_FACTOR, PROCESSING_MARGIN,
 };
 use crate::reindexing::IndexMap;
 use crate::{Config, FetchItem};
@@ -25,17 +28,12 @@ pub(crate) struct Fetcher {
     /// No fetch is due before this time.
     deadline: Duration,
     pub selector: HolderSelector,
-    /// Until when a request for each lane is outstanding. An answer holds a limited number of bytes
-    /// per lane, so this limits the bytes in flight.
-    lane_timeouts: BTreeMap<LaneKey, Duration>,
+    pub window: FetchWindow,
     /// D5: the start and length of the current pause of batch fetches.
     pause: Option<(Duration, Duration)>,
     /// Whether no block is fetched during `pause`, because the block tree would drop the answer.
     pub are_blocks_paused: bool,
 }
-
-/// A lane's owner, and whether a proposal needs the batches.
-type LaneKey = (ValidatorIndex, bool);
 
 struct Fetch {
     holders: ValidatorSet,
@@ -57,7 +55,7 @@ impl Fetcher {
             fetches: BTreeMap::new(),
             deadline: Duration::MAX,
             selector: HolderSelector::new(config),
-            lane_timeouts: BTreeMap::new(),
+            window: FetchWindow::default(),
             pause: None,
             are_blocks_paused: false,
         }
@@ -131,10 +129,9 @@ impl Fetcher {
         }
     }
 
-    /// Records that the answer to the request for `lane` is arriving.
-    pub fn record_answer(&mut self, lane: LaneKey, now: Duration) {
-        let timeout_at = self.lane_timeouts.entry(lane).or_default();
-        *timeout_at = (now + FETCH_DELAY).min(*timeout_at);
+    /// Records that `byte_count` bytes of the answer to the request for `lane` have arrived.
+    pub fn record_answer(&mut self, lane: LaneKey, byte_count: usize, now: Duration) {
+        self.window.record_answer(lane, byte_count, now);
         self.deadline = self.deadline.min(now + FETCH_DELAY);
     }
 
@@ -180,11 +177,13 @@ impl Fetcher {
         self.deadline
     }
 
-    /// A holder is awaited for at most `max_round_trip`. Its answer still counts after that.
+    /// A holder is awaited for at most `max_round_trip`. Its answer still counts after that. The batches
+    /// in flight are limited to what `downlink_rate` carries in that time.
     pub fn take_due_requests(
         &mut self,
         peers: &Peers,
         max_round_trip: Duration,
+        downlink_rate: u64,
         now: Duration,
     ) -> BTreeMap<ValidatorIndex, Vec<FetchItem>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
@@ -196,38 +195,47 @@ impl Fetcher {
         let timed_out = self.fetches.values_mut().filter(|fetch| fetch.timeout_at <= now);
         let silent_holders = timed_out.flat_map(|fetch| std::mem::take(&mut fetch.awaited).iter());
         self.selector.record_timeouts(peers, silent_holders.collect(), now);
-        let mut new_timeouts = BTreeMap::new();
         let resume_at = self.pause.map(|(start, length)| start + length);
+        // The items that are no batches form the group `None`.
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         for (item, fetch) in &mut self.fetches {
             if matches!(item, FetchItem::Block(_)) && self.are_blocks_paused && resume_at.is_some()
             {
                 self.deadline = self.deadline.min(now + FETCH_RETRY_DELAY);
-                continue;
+            } else {
+                groups.entry(LaneKey::from_item(item)).or_default().push((item, fetch));
             }
-            let lane = get_lane_key(item);
-            if let Some(timeout_at) =
-                lane.and_then(|lane| self.lane_timeouts.get(&lane).copied().max(resume_at))
-                && now < timeout_at
-            {
-                self.deadline = self.deadline.min(fetch.due_at.max(timeout_at));
-                continue;
-            }
-            for peer in fetch.select_holders(item, peers, &self.selector, max_round_trip, now) {
-                if let Some(lane) = lane {
-                    let timeout_at = new_timeouts.entry(lane).or_insert(fetch.timeout_at);
-                    *timeout_at = fetch.timeout_at.max(*timeout_at);
-                }
-                let items = requests.entry(peer).or_default();
-                if items.len() < MAX_FETCH_ITEM_COUNT {
-                    items.push(*item);
-                }
-            }
-            self.deadline = self.deadline.min(fetch.due_at);
         }
-        if let Some((start, length)) = self.pause.as_mut().filter(|_| !new_timeouts.is_empty()) {
+        self.window.retain_lanes(|&lane| groups.contains_key(&Some(lane)));
+        let mut groups = Vec::from_iter(groups);
+        groups.sort_by_key(|(lane, _)| lane.map(|lane| self.window.get_rank(lane)));
+        let window_duration = max_round_trip + PROCESSING_MARGIN;
+        let window_bytes = (downlink_rate as f64 * window_duration.as_secs_f64()) as usize;
+        let mut is_batch_requested = false;
+        for (lane, fetches) in groups {
+            let ready_at = lane.map_or(now, |lane| {
+                let is_full = self.window.is_full(lane, window_bytes, now);
+                (self.window.get_next_request_time(lane))
+                    .max(resume_at.unwrap_or(now))
+                    .max(now + FETCH_DELAY * u32::from(is_full))
+            });
+            for (item, fetch) in fetches {
+                if ready_at <= now {
+                    let holders =
+                        fetch.select_holders(item, peers, &self.selector, max_round_trip, now);
+                    self.window.record_request(item, holders.len(), fetch.timeout_at, now);
+                    is_batch_requested |= lane.is_some() && !holders.is_empty();
+                    for peer in holders {
+                        requests.entry(peer).or_default().push(*item);
+                    }
+                }
+                self.deadline = self.deadline.min(fetch.due_at.max(ready_at));
+            }
+        }
+        requests.values_mut().for_each(|items| items.truncate(MAX_FETCH_ITEM_COUNT));
+        if let Some((start, length)) = self.pause.as_mut().filter(|_| is_batch_requested) {
             (*start, *length) = (now, 2 * *length);
         }
-        self.lane_timeouts.extend(new_timeouts);
         requests
     }
 
@@ -293,13 +301,5 @@ impl Fetch {
             (self.asked, self.due_at) = (ValidatorSet::default(), now + FETCH_RETRY_DELAY);
         }
         holders
-    }
-}
-
-fn get_lane_key(item: &FetchItem) -> Option<LaneKey> {
-    match item {
-        FetchItem::Batch(id) => Some((id.owner, false)),
-        FetchItem::Chain(id, _) => Some((id.owner, true)),
-        _ => None,
     }
 }

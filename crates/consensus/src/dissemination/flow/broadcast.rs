@@ -10,8 +10,9 @@ use super::forwarding::sign_route;
 use super::relay_groups::{Group, select_groups};
 use crate::dissemination::Environment;
 use crate::policy::{
-    COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT, MIN_RELAYED_SLACK, RELAY_BURST,
-    RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, ROUTE_LIFETIME,
+    AVERAGE_COPY_FRACTION, COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT,
+    MIN_RELAYED_SLACK, RELAY_BURST, RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION,
+    ROUTE_LIFETIME,
 };
 use crate::reindexing::IndexMap;
 use crate::{Action, Heartbeat, Recipient};
@@ -80,7 +81,7 @@ impl Broadcast {
     }
 
     pub fn send_batch(&mut self, env: &mut Environment, batch: &Batch) {
-        let (byte_count, now) = (batch.as_bytes().len(), env.get_time());
+        let (byte_count, now) = (batch.get_packed_bytes().len(), env.get_time());
         let is_subscribed = |&peer: &ValidatorIndex| {
             peer != env.config.own_index
                 && env.peers.get_flow_report(peer).is_none_or(|report| report.is_subscribed)
@@ -193,6 +194,8 @@ impl Broadcast {
 /// busier than the average one.
 pub(super) fn get_copy_rate(env: &Environment) -> u64 {
     let is_busy = env.grants.is_lane_busy(env.config.own_index);
-    let average_copy_rate = if is_busy { 0 } else { env.grants.get_total_rate() * 9 / 8 };
+    let total_rate = env.grants.compute_byte_rate(env.grants.get_total_rate());
+    let average_copy_rate =
+        if is_busy { 0 } else { (total_rate as f64 * AVERAGE_COPY_FRACTION) as u64 };
     average_copy_rate.max((env.grants.get_copy_capacity() as f64 * COPY_FRACTION) as u64)
 }

@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use crate::policy::{
     BACKLOG_DRAIN_TIME, CAPACITY_AVERAGING_TIME, CAPACITY_HEADROOM, MAX_CALM_DURATION,
-    MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME, TARGET_BACKLOG,
+    MIN_CAPACITY_BYTES_PER_S, MIN_GRANTED_FRACTION, PROBING_TIME, SEND_WINDOW_BACKLOG,
+    TARGET_BACKLOG,
 };
 
 /// A proportional-integral controller that holds a backlog at [`TARGET_BACKLOG`].
 pub(crate) struct Capacity {
     /// The rate that is usable at once after an idle time, in bytes per second.
     provisioned_rate: f64,
-    max_rate: f64,
+    /// What the link carries.
+    pub max_rate: f64,
     estimate: f64,
-    /// For how long the backlog has been below half of the target.
+    /// For how long the backlog has been below half of the target, since it last closed the send windows.
+    /// The shorter backlog of a load step thus does not slow the growth.
     calm_duration: Duration,
     last_sample: Duration,
     /// The lower of the last two samples.
@@ -21,11 +24,11 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(provisioned_rate: f64, max_rate: f64) -> Self {
+    pub fn new(provisioned_rate: f64) -> Self {
         Self {
             provisioned_rate,
-            max_rate,
-            estimate: provisioned_rate.min(max_rate),
+            max_rate: f64::INFINITY,
+            estimate: provisioned_rate,
             // The clients' backlog is largest after an outage, so a start counts as an idle time.
             calm_duration: MAX_CALM_DURATION,
             last_sample: Duration::ZERO,
@@ -35,7 +38,7 @@ impl Capacity {
 
     /// Returns the rate to use now, which is below the estimate while a backlog drains.
     pub fn get_rate(&self) -> u64 {
-        (self.estimate * self.compute_gain()).min(self.max_rate) as u64
+        (self.estimate.min(self.max_rate) * self.compute_gain()).min(self.max_rate) as u64
     }
 
     /// `backlog` and `used_rate` are the means over the time that has `elapsed`.
@@ -43,10 +46,14 @@ impl Capacity {
         let target = TARGET_BACKLOG;
         // One sample may be a stall, after which the backlog disappears at any rate.
         self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
-        let is_calm = self.backlog < target / 2;
-        self.calm_duration = if is_calm { self.calm_duration + elapsed } else { Duration::ZERO };
+        if self.backlog < target / 2 {
+            self.calm_duration += elapsed;
+        } else if self.backlog > SEND_WINDOW_BACKLOG {
+            self.calm_duration = Duration::ZERO;
+        }
         let step = elapsed.div_duration_f64(CAPACITY_AVERAGING_TIME).min(1.0);
         if self.backlog > target {
+            self.estimate = self.estimate.min(self.max_rate);
             // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource.
             self.estimate += step * (used_rate.min(self.estimate) - self.estimate);
         } else {
@@ -56,7 +63,7 @@ impl Capacity {
             let limit = self.provisioned_rate.max(CAPACITY_HEADROOM * used_rate);
             self.estimate = limit.clamp(self.estimate * (1.0 - step), grown);
         }
-        self.estimate = self.estimate.max(MIN_CAPACITY_BYTES_PER_S as f64).min(self.max_rate);
+        self.estimate = self.estimate.max(MIN_CAPACITY_BYTES_PER_S as f64);
     }
 
     fn compute_gain(&self) -> f64 {
@@ -77,7 +84,7 @@ mod tests {
     #[test]
     fn rate_converges_on_that_of_the_resource() {
         for true_rate in [8e6, 30e6, 200e6] {
-            let mut capacity = Capacity::new(34e6, f64::MAX);
+            let mut capacity = Capacity::new(34e6);
             let (mut rates, mut queued_bytes) = (VecDeque::from([0.0; 3]), 0.0);
             for _ in 0..200 {
                 rates.push_back(capacity.get_rate() as f64);
@@ -96,7 +103,7 @@ mod tests {
 
     #[test]
     fn rate_doubles_within_a_second_of_a_start_without_backlog() {
-        let mut capacity = Capacity::new(34e6, f64::MAX);
+        let mut capacity = Capacity::new(34e6);
         for _ in 0..10 {
             capacity.update_estimate(Duration::ZERO, capacity.get_rate() as f64, STEP);
         }
@@ -105,7 +112,7 @@ mod tests {
 
     #[test]
     fn stall_on_an_idle_ledger_leaves_most_of_the_provisioned_rate() {
-        let mut capacity = Capacity::new(34e6, f64::MAX);
+        let mut capacity = Capacity::new(34e6);
         (1..=3).for_each(|count| capacity.update_estimate(count * STEP, 0.0, STEP));
         capacity.update_estimate(Duration::ZERO, 0.0, STEP);
         assert!(capacity.get_rate() > 27_000_000);

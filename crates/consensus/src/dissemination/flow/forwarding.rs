@@ -9,9 +9,9 @@ use kiravale_types::{
 use super::broadcast::get_copy_rate;
 use crate::dissemination::Environment;
 use crate::policy::{
-    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_SMALL_BATCHES_PER_S,
-    MIN_COPY_COUNT, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY,
-    WINDOW_BATCH_COUNT,
+    BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_RELAY_FACTOR,
+    MAX_SMALL_BATCHES_PER_S, MIN_COPY_COUNT, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST,
+    RELAY_QUOTA_DECAY, RESERVED_BYTES_PER_S, WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
 use crate::reindexing::IndexMap;
@@ -124,12 +124,11 @@ impl Forwarding {
     pub fn update_quotas(&mut self, env: &Environment) {
         let Environment { config, grants, .. } = env;
         let (size, now) = (self.quotas.len() as u64, env.get_time());
-        // The replies to the own lane's clients take about as much as the fewest copies.
-        let lane_rate = grants.get_lane_rate(config.own_index);
-        let (uplink_rate, min_copy_rate) = (grants.uplink_rate, lane_rate * MIN_COPY_COUNT as u64);
-        let copy_rate = get_copy_rate(env).max(min_copy_rate);
-        let own_rate = copy_rate.min(lane_rate * (size - 1)) + min_copy_rate;
-        let spare_rate = uplink_rate.saturating_sub(own_rate);
+        let lane_rate = grants.compute_byte_rate(grants.get_lane_rate(config.own_index));
+        let copy_rate = get_copy_rate(env).max(lane_rate * MIN_COPY_COUNT as u64);
+        let own_rate = copy_rate.min(lane_rate * (size - 1)) + grants.reply_rate;
+        let max_rate = grants.get_total_rate().max(RESERVED_BYTES_PER_S) as f64 * MAX_RELAY_FACTOR;
+        let spare_rate = grants.uplink_rate.saturating_sub(own_rate).min(max_rate as u64);
         self.total.set_rate(spare_rate, now);
         let mean_rate = grants.get_total_rate() / size;
         let get_excess = |owner| grants.get_lane_rate(owner).saturating_sub(mean_rate);
@@ -185,7 +184,7 @@ impl Forwarding {
 
     fn try_charge(&mut self, batch: &Batch, copy_count: usize, now: Duration) -> bool {
         let (owner, batch_bytes) = (batch.get_id().owner, batch.as_bytes().len());
-        let byte_count = copy_count * batch_bytes;
+        let byte_count = copy_count * batch.get_packed_bytes().len();
         (batch_bytes >= MIN_FULL_BATCH_BYTES
             || self.small_batch_rates[owner.as_usize()].try_take_tokens(1, now))
             && self.quotas[owner.as_usize()].bucket.try_take_tokens(byte_count, now)

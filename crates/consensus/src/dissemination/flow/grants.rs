@@ -11,20 +11,26 @@ use kiravale_types::{Batch, TokenBucket, ValidatorIndex};
 
 use super::capacity::Capacity;
 use super::compute_batch_cost;
-use crate::Config;
 use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
-    RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
+    MIN_FULL_BATCH_BYTES, RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
 use crate::reindexing::IndexMap;
+use crate::{Config, LinkRates};
 
 pub(crate) struct Grants {
     /// The total rate of all lanes that this validator can process.
     pub capacity: Capacity,
-    /// The rate at which it may send copies of batches.
+    /// The rate at which it may send copies of batches, in packed bytes.
     pub uplink_rate: u64,
+    /// The same for receiving.
+    pub downlink_rate: u64,
+    /// The part of `uplink_rate` that the replies to clients use.
+    pub reply_rate: u64,
+    /// The recent ratio of the batches' cost to their packed bytes.
+    cost_per_byte: f64,
     /// Forwarded copies use it up too, and the own lane waits for it.
     pub uplink_budget: TokenBucket,
     /// What this validator grants to each lane.
@@ -43,6 +49,8 @@ pub(crate) struct Grants {
     average_rates: [f64; 2],
     /// Per lane, the cost that has arrived, decayed by half at each update.
     received_costs: Vec<usize>,
+    /// The packed bytes of that cost in all lanes, decayed likewise.
+    received_bytes: usize,
     /// The time in which it arrived, decayed likewise.
     received_duration: Duration,
     /// Per lane, the bytes that it has declared and was granted but has not sent, decayed.
@@ -56,14 +64,14 @@ pub(crate) struct Grants {
 
 impl Grants {
     pub fn new(config: &Config, peers: &Peers, now: Duration) -> Self {
-        let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
-        let uplink_rate = f64::from(uplink_mbit_s) * 125e3 * BATCH_UPLINK_FRACTION;
-        // The average validator sends as much as it receives, and the link is assumed symmetric.
-        let downlink_rate = uplink_rate * DOWNLINK_FRACTION;
         let mut grants = Self {
-            capacity: Capacity::new(RESERVED_BYTES_PER_S as f64, downlink_rate),
-            uplink_rate: uplink_rate as u64,
-            uplink_budget: TokenBucket::new(uplink_rate as u64, COPY_BURST),
+            capacity: Capacity::new(RESERVED_BYTES_PER_S as f64),
+            uplink_rate: 0,
+            downlink_rate: 0,
+            reply_rate: 0,
+            cost_per_byte: 1.0,
+            received_bytes: 0,
+            uplink_budget: TokenBucket::new(0, COPY_BURST),
             common_grant: 0,
             received_rate: 0,
             unmet_bytes: vec![0.0; config.committee.get_size()],
@@ -78,8 +86,33 @@ impl Grants {
             lane_rates: Vec::new(),
             updated_at: now,
         };
+        grants.set_link_rates(config, None, now);
         grants.update_rates(config, peers, 0, Duration::ZERO, now);
         grants
+    }
+
+    /// Derives the limits of batches from `measured_rates`, or else from `uplink_mbit_s`.
+    pub fn set_link_rates(
+        &mut self,
+        config: &Config,
+        measured_rates: Option<LinkRates>,
+        now: Duration,
+    ) {
+        let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
+        let configured_rate = u64::from(uplink_mbit_s) * 125_000;
+        let [uplink_rate, downlink_rate] = measured_rates
+            .map_or([configured_rate; 2], |rates| [rates.uplink, rates.downlink])
+            .map(|rate| rate as f64 * BATCH_UPLINK_FRACTION);
+        (self.uplink_rate, self.downlink_rate) = (uplink_rate as u64, downlink_rate as u64);
+        self.reply_rate = measured_rates.map_or(0, |rates| rates.replies.min(self.uplink_rate / 2));
+        self.uplink_budget.set_rate(self.uplink_rate, now);
+        // The added batch keeps the few requests of an idle ledger from determining the ratio.
+        let received_cost: usize = self.received_costs.iter().sum();
+        self.cost_per_byte = (received_cost + MIN_FULL_BATCH_BYTES) as f64
+            / (self.received_bytes + MIN_FULL_BATCH_BYTES) as f64;
+        // The average validator sends as much as it receives.
+        self.capacity.max_rate =
+            uplink_rate.min(downlink_rate) * DOWNLINK_FRACTION * self.cost_per_byte;
     }
 
     /// Runs once per heartbeat.
@@ -135,10 +168,16 @@ impl Grants {
 
     pub fn record_received_batch(&mut self, batch: &Batch) {
         self.received_costs[batch.get_id().owner.as_usize()] += compute_batch_cost(batch);
+        self.received_bytes += batch.get_packed_bytes().len();
     }
 
     pub fn get_lane_rate(&self, owner: ValidatorIndex) -> u64 {
         self.lane_rates[owner.as_usize()]
+    }
+
+    /// Returns the packed bytes per second that a link carries for `cost_rate`.
+    pub fn compute_byte_rate(&self, cost_rate: u64) -> u64 {
+        (cost_rate as f64 / self.cost_per_byte) as u64
     }
 
     /// Returns whether the lane of `owner` has a high rate, and over twice the mean.
@@ -216,6 +255,7 @@ impl Grants {
         let get_rate = |&cost| (cost as f64 / duration.as_secs_f64()) as u64;
         let rates = self.received_costs.iter().map(get_rate).collect();
         self.received_costs.iter_mut().for_each(|cost| *cost /= 2);
+        self.received_bytes /= 2;
         self.received_duration /= 2;
         rates
     }

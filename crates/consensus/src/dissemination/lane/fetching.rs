@@ -6,6 +6,7 @@ use kiravale_types::{Batch, BatchId, Digest, ValidatorIndex, ValidatorSet};
 
 use super::Lanes;
 use crate::dissemination::Environment;
+use crate::dissemination::fetcher::LaneKey;
 use crate::policy::{
     BATCH_FETCH_DELAY, FETCH_REPORT_DURATION, MAX_CHAIN_LENGTH, NEEDED_BATCH_FETCH_DELAY,
     OWNER_FETCH_DELAY,
@@ -57,8 +58,10 @@ impl Lanes {
             return false;
         }
         if chain_fetch.is_some() || (was_announced && from != id.owner && !is_assigned) {
-            env.fetcher.record_answer((id.owner, chain_fetch.is_some()), now);
+            let lane = LaneKey { is_background: chain_fetch.is_none(), owner: id.owner };
+            env.fetcher.record_answer(lane, batch.get_packed_bytes().len(), now);
         }
+        env.fetcher.window.record_batch_length(id.owner, batch.get_packed_bytes().len());
         env.grants.record_received_batch(batch);
         self.store(env, batch.clone());
         env.log(Record::Batch(batch.clone()));

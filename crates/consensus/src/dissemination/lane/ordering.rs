@@ -16,10 +16,26 @@ use crate::policy::{MAX_CHAIN_LENGTH, PROCESSING_MARGIN, UNAVAILABLE_BYTES};
 use crate::readiness::{NotReady, Readiness};
 
 impl Lanes {
-    /// B6: selects the tips for which the deadline counts.
-    pub fn select_available_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
+    /// B6: selects the tips for which the deadline counts. If `has_open_view_failed`, voters may have
+    /// lacked the time to fetch those, so the lanes share what a link carries in one round trip.
+    pub fn select_available_tips(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        has_open_view_failed: bool,
+    ) -> Vec<BatchId> {
+        let fetched_bytes =
+            env.grants.downlink_rate as f64 * env.timing.quorum_round_trip.as_secs_f64();
+        let max_unheld_bytes = match has_open_view_failed {
+            true => MAX_BATCH_BYTES.min(fetched_bytes as usize / self.lanes.len()),
+            false => MAX_BATCH_BYTES,
+        };
         let lanes = env.get_committee().iter_validators().zip(&self.lanes);
-        lanes.filter_map(|(owner, lane)| lane.select_available_tip(env, parent, owner)).collect()
+        lanes
+            .filter_map(|(owner, lane)| {
+                lane.select_available_tip(env, parent, owner, max_unheld_bytes)
+            })
+            .collect()
     }
 
     /// O1, F6: selects the batches that a quorum of active voters holds, and a limited amount that
@@ -216,7 +232,7 @@ impl Lanes {
                     lane.pending_tips.pop_front();
                 }
             }
-            let tip = lane.select_available_tip(env, committed, owner);
+            let tip = lane.select_available_tip(env, committed, owner, MAX_BATCH_BYTES);
             let tip =
                 tip.filter(|&id| lane.pending_tips.back().is_none_or(|newest| newest.id < id));
             let since = env.get_time()
@@ -294,19 +310,22 @@ impl Lane {
         }
     }
 
-    /// F5: returns the highest available tip with at most one answer's worth that healthy validators lack.
+    /// F5: returns the highest available tip with at most `max_unheld_bytes`, or one batch, that healthy
+    /// validators lack.
     fn select_available_tip(
         &self,
         env: &Environment,
         parent: &ChainState,
         owner: ValidatorIndex,
+        max_unheld_bytes: usize,
     ) -> Option<BatchId> {
         let (quorum, mut unheld_bytes) = (env.get_committee().get_quorum(), 0);
         self.select_tip(parent, owner, (env.config.lane_quota_bytes, MAX_CHAIN_LENGTH), |slot| {
             let is_unheld = !env.peers.get_healthy().difference(slot.holders).is_empty();
             let batch = slot.batch.as_ref().filter(|_| is_unheld && slot.is_available(quorum));
-            unheld_bytes += batch.map_or(0, |batch| batch.as_bytes().len());
-            slot.is_available(quorum) && unheld_bytes <= MAX_BATCH_BYTES
+            let byte_count = batch.map_or(0, |batch| batch.as_bytes().len());
+            unheld_bytes += byte_count;
+            slot.is_available(quorum) && unheld_bytes <= max_unheld_bytes.max(byte_count)
         })
     }
 
@@ -346,4 +365,67 @@ impl Lane {
 fn is_incarnation_permitted(parent: &ChainState, id: &BatchId) -> bool {
     let rejoin = parent.validators[id.owner.as_usize()].rejoin;
     id.incarnation.rejoin_position <= rejoin.map(|rejoin| rejoin.position)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
+    use kiravale_types::{BatchHeader, Timestamp};
+
+    use super::*;
+    use crate::{Config, Heartbeat, Now, Parameters};
+
+    /// A link of 4 Mbit/s carries 30,000 bytes per lane in a round trip, and validator 3 holds no batch.
+    #[test]
+    fn proposal_after_a_failed_open_view_can_be_fetched_in_one_round_trip() {
+        for (payload_bytes, expected_sequence) in [(9000, 2), (40_000, 0)] {
+            let consortium = TestConsortium::new(4, 1);
+            let config = Config {
+                parameters: Parameters {
+                    uplink_mbit_s: 4.try_into().ok(),
+                    ..Parameters::default()
+                },
+                start_nonce: [1; 16],
+                own_index: ValidatorIndex(0),
+                key: consortium.validator_keys[0].clone().into(),
+                committee: consortium.committee.clone(),
+                lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
+            };
+            let genesis = ChainState::new_genesis(&consortium.committee);
+            let mut lanes = Lanes::new(&config, genesis.cut.clone());
+            let env = &mut Environment::new(
+                config,
+                Now { monotonic: Duration::ZERO, wall: Timestamp(1) },
+            );
+            let zeros = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+            for peer in (1..4).map(ValidatorIndex) {
+                let heartbeat = Heartbeat { is_voting: true, ..zeros };
+                env.peers.set_heard(peer, Duration::ZERO);
+                env.peers.record_heartbeat(peer, heartbeat, Duration::ZERO, Duration::ZERO);
+            }
+            env.peers.refresh_liveness(Duration::ZERO, Duration::ZERO);
+            let content = TestConsortium::build_content(0, &vec![0; payload_bytes]);
+            let (requests, mut parent) = ([consortium.sign_request(0, &content)], Digest::ZERO);
+            for sequence in 0..10 {
+                let header = BatchHeader {
+                    owner: env.config.get_member_id(),
+                    incarnation: Incarnation { rejoin_position: None, start_counter: 1 },
+                    sequence,
+                    parent,
+                    clearance_head: Digest::ZERO,
+                };
+                let batch = env.config.sign_batch(header, &requests);
+                let id = *batch.get_id();
+                parent = id.digest;
+                lanes.insert_own_batch(env, batch);
+                for holder in [1, 2].map(ValidatorIndex) {
+                    lanes.lanes[0].add_holder(env, id, holder, true);
+                }
+            }
+            let [first, second] =
+                [false, true].map(|it| lanes.select_available_tips(env, &genesis, it));
+            assert_eq!((first[0].sequence, second[0].sequence), (9, expected_sequence));
+        }
+    }
 }

@@ -24,6 +24,8 @@ const DRAINING_UTILIZATION: f64 = 0.8;
 pub struct LinkRates {
     pub uplink: u64,
     pub downlink: u64,
+    /// The part of `uplink` that the replies to clients use.
+    pub replies: u64,
 }
 
 /// What the scheduler has released in one interval.
@@ -32,6 +34,7 @@ pub(super) struct SentTraffic {
     pub duration: Duration,
     pub total_bytes: u64,
     pub control_bytes: u64,
+    pub reply_bytes: u64,
 }
 
 pub(super) struct LinkMeter {
@@ -60,6 +63,7 @@ impl LinkMeter {
         LinkRates {
             uplink: self.uplink.get_rate() as u64,
             downlink: self.downlink.get_rate() as u64,
+            replies: self.compute_peak_rate(|(sent, _)| sent.reply_bytes) as u64,
         }
     }
 

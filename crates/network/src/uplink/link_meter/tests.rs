@@ -62,7 +62,7 @@ impl Model {
             statistics.utilization += delivered_rate / self.link_rate / f64::from(count);
             statistics.queue_s += queue_s / f64::from(count);
             statistics.loss_fraction += loss_fraction / f64::from(count);
-            let LinkRates { uplink, downlink } = self.meter.get_rates();
+            let LinkRates { uplink, downlink, .. } = self.meter.get_rates();
             statistics.min_estimate = statistics.min_estimate.min(uplink.min(downlink) as f64);
         }
         statistics
@@ -104,6 +104,7 @@ impl Model {
             duration: Duration::from_secs_f64(INTERVAL_S),
             total_bytes: sent_bytes as u64 * u64::from(is_outbound),
             control_bytes: 0,
+            reply_bytes: 0,
         };
         self.meter.end_interval(sent, FAULT_LIMIT, self.thread_backlog);
     }

@@ -18,6 +18,8 @@ use crate::node::WALL_CLOCK_ORIGIN;
 
 /// The shortest time between the starts of two rounds, unless an event is on a vote's critical path.
 const ROUND_INTERVAL: Duration = Duration::from_millis(2);
+/// On saturated processors the rounds lengthen with the pacing interval, to this many in each.
+const ROUNDS_PER_PACING_INTERVAL: u32 = 14;
 /// The shortest time between two `Event::Backlog`.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -67,6 +69,11 @@ impl CoreThread {
         }
     }
 
+    fn get_next_round_time(&self) -> Duration {
+        let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
+        self.last_round_at + ROUND_INTERVAL.max(paced_interval)
+    }
+
     fn read_clocks(&self, time: Duration) -> Now {
         let origin = Timestamp(WALL_CLOCK_ORIGIN.0.saturating_add_signed(self.clock_offset_ms));
         Now { monotonic: time - self.started_at, wall: origin.saturating_add(time) }
@@ -83,7 +90,7 @@ impl Process {
             | Event::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_)) => {
                 self.schedule_round(now, env)
             }
-            _ => self.schedule_round(self.core.last_round_at + ROUND_INTERVAL, env),
+            _ => self.schedule_round(self.core.get_next_round_time(), env),
         }
         self.core.events.push((event, now));
     }
@@ -110,10 +117,17 @@ impl Process {
         let now = core.read_clocks(time);
         if time >= core.next_backlog_at {
             core.next_backlog_at = time + BACKLOG_INTERVAL;
+            let uplink_mbit_s = core.validator.get_config().parameters.uplink_mbit_s;
+            let configured_rate = u64::from(uplink_mbit_s.map_or(u32::MAX, u32::from)) * 125_000;
             let backlog = Backlogs {
                 processor: std::mem::take(&mut core.input_backlog),
                 uplink: env.links.get_batch_backlog(self.id.validator, time),
-                link_rates: None,
+                link_rates: Some(env.links.estimate_rates(
+                    self.id.validator,
+                    configured_rate,
+                    time,
+                )),
+                ..Backlogs::default()
             };
             core.events.push((Event::Backlog(backlog), time));
         }
@@ -182,7 +196,7 @@ impl Process {
         core.idle_since = Some(env.get_now());
         let deadline = core.validator.get_deadline();
         let deadline = deadline.min(core.adversary.get_deadline().unwrap_or(deadline));
-        let time = (core.started_at + deadline).max(core.last_round_at + ROUND_INTERVAL);
+        let time = (core.started_at + deadline).max(core.get_next_round_time());
         self.schedule_round(time, env);
         Ok(())
     }

@@ -63,7 +63,7 @@ impl Process {
             Item::Message(message) => {
                 borsh::object_length(message).expect("a message has a length")
             }
-            Item::Batch(batch, ..) => batch.as_bytes().len(),
+            Item::Batch(batch, ..) => batch.get_packed_bytes().len(),
         };
         let mut sent_count = 0;
         for peer in peers {

@@ -13,8 +13,10 @@ use crate::load::processors::{MAX_VERIFIER_COUNT, Thread};
 
 /// A round takes jobs up to this many signatures.
 const ROUND_SIGNATURE_COUNT: usize = 384;
-/// The shortest time between two rounds that are neither full nor urgent.
-const ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// The longest time for which jobs accumulate, unless they are urgent or fill a round.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_millis(6);
+/// Below that limit, the interval is this multiple of the last round's duration.
+const INTERVAL_PER_ROUND_DURATION: u32 = 12;
 /// The signatures that may pass a queued admission job, before a round starts with that.
 const MAX_BYPASS_COUNT: usize = 4096;
 
@@ -31,6 +33,8 @@ pub(in crate::load) struct VerificationPool {
     bypass_count: usize,
     /// Only worker 0 takes a round that is not full.
     idle_workers: BTreeSet<usize>,
+    /// Of the first worker.
+    round_started_at: Duration,
     next_round_at: Duration,
     is_timer_set: bool,
 }
@@ -58,6 +62,7 @@ impl VerificationPool {
             signature_count: 0,
             bypass_count: 0,
             idle_workers: (0..worker_count).collect(),
+            round_started_at: Duration::ZERO,
             next_round_at: Duration::ZERO,
             is_timer_set: false,
         }
@@ -141,7 +146,9 @@ impl Process {
             pool.signature_count -= signature_count;
             pool.bypass_count =
                 pool.find_first_admission().map_or(0, |_| pool.bypass_count + signature_count);
-            pool.next_round_at = now + ROUND_INTERVAL;
+            if worker == 0 {
+                pool.round_started_at = now;
+            }
             let cost = env.settings.processor.get_verification_cost();
             env.processors.push_work(
                 self.id,
@@ -164,7 +171,12 @@ impl Process {
         jobs: Vec<VerificationJob>,
         env: &mut Environment,
     ) {
-        self.verification.idle_workers.insert(worker);
+        let pool = &mut self.verification;
+        pool.idle_workers.insert(worker);
+        if worker == 0 {
+            let interval = (env.get_now() - pool.round_started_at) * INTERVAL_PER_ROUND_DURATION;
+            pool.next_round_at = pool.round_started_at + interval.min(MAX_ROUND_INTERVAL);
+        }
         for job in jobs {
             match job {
                 VerificationJob::Batch { batch, is_urgent } => {

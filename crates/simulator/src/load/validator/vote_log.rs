@@ -94,7 +94,7 @@ impl Process {
 
 fn get_record_bytes(record: &Record) -> usize {
     match record {
-        Record::Batch(batch) => batch.as_bytes().len(),
+        Record::Batch(batch) => batch.get_packed_bytes().len(),
         _ => STATE_RECORD_BYTES,
     }
 }
