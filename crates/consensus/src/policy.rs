@@ -119,8 +119,8 @@ pub const AVERAGE_COPY_FRACTION: f64 = 0.95;
 pub const MAX_RELAY_FACTOR: f64 = 1.25;
 /// How far the copies may run ahead of those rates.
 pub const COPY_BURST: Duration = ms(30);
-/// The fewest copies of a batch that its owner sends: one to the leader, and three to relays.
-pub const MIN_COPY_COUNT: usize = 4;
+/// The fewest relays of a batch, if one group could hold all recipients but the leader, and otherwise.
+pub const MIN_RELAY_COUNTS: [usize; 2] = [2, 3];
 /// A detour up to this long is hidden by the leader's verification, interval, build and fsync.
 pub const HIDDEN_DETOUR: Duration = ms(8);
 /// A recipient with less slack gets a direct copy, if the owner has enough for all of those.

@@ -111,10 +111,18 @@ impl Environment {
         self.timing.pacing_interval.saturating_sub(self.config.get_min_pacing_interval())
     }
 
+    /// Returns whether the link to `peer` has closed, which makes it silent with no timeout.
+    pub fn is_disconnected(&self, peer: ValidatorIndex) -> bool {
+        self.peers.get_silent_at(peer) == self.peers.get_heard_at(peer)
+    }
+
     pub fn push_action(&mut self, action: Action) {
         if let Action::SendBatch(recipient, batch, Route::Direct | Route::Relay(_), _) = &action {
             let peer_count = self.get_committee().get_size() - 1;
-            let copy_count = if *recipient == Recipient::All { peer_count } else { 1 };
+            let copy_count = match *recipient {
+                Recipient::All => peer_count,
+                Recipient::One(peer) => usize::from(!self.is_disconnected(peer)),
+            };
             let is_own = batch.get_id().owner == self.config.own_index;
             self.grants.record_sent_copies(
                 copy_count * batch.get_packed_bytes().len(),

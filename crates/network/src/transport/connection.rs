@@ -357,6 +357,8 @@ impl<H: FrameHandler> Link<H> {
         socket: &Socket,
         round_trip: Duration,
     ) -> io::Result<Infallible> {
+        let uplink = Some(self.transport.get_uplink().clone());
+        let stream = PacedStream::new(stream, uplink, || TrafficClass::CatchUp);
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));

@@ -74,6 +74,8 @@ pub(crate) struct TurnRequest {
 struct Shared {
     /// [`LinkMeter::get_pace`].
     bytes_per_s: AtomicU64,
+    /// The bytes that TCP connections have received in the current interval.
+    stream_input_bytes: AtomicU64,
     meter: Mutex<MeterState>,
     state: Mutex<State>,
     waiter_notify: Notify,
@@ -145,6 +147,7 @@ impl Uplink {
         let (interval_started_at, sent_bytes) = (Instant::now(), Default::default());
         Self(Arc::new(Shared {
             bytes_per_s: AtomicU64::new(meter.get_pace() as u64),
+            stream_input_bytes: AtomicU64::new(0),
             meter: Mutex::new(MeterState { meter, interval_started_at, sent_bytes }),
             state: Mutex::new(State { drained_at: Instant::now(), classes: Default::default() }),
             waiter_notify: Notify::new(),
@@ -183,8 +186,14 @@ impl Uplink {
         let [control_bytes, reply_bytes] =
             [TrafficClass::Control, TrafficClass::Reply].map(count_bytes);
         let sent = SentTraffic { duration, total_bytes, control_bytes, reply_bytes };
+        meter.add_received_bytes(self.0.stream_input_bytes.swap(0, Ordering::Relaxed));
         meter.end_interval(sent, fault_limit, thread_backlog);
         self.0.bytes_per_s.store(meter.get_pace() as u64, Ordering::Relaxed);
+    }
+
+    /// Counts `byte_count` bytes from a TCP connection as delivered by the downlink.
+    pub(crate) fn record_stream_input(&self, byte_count: usize) {
+        self.0.stream_input_bytes.fetch_add(add_tcp_headers(byte_count) as u64, Ordering::Relaxed);
     }
 
     fn get_pace(&self) -> f64 {

@@ -30,7 +30,7 @@ const RESPONSE_TIME: Duration = Duration::from_millis(500);
 const MAX_MEASUREMENT_COUNT: u32 = 2;
 /// A measurement of this age has doubled. The growth is cubic in the age.
 const DOUBLING_AGE: Duration = Duration::from_secs(10);
-/// The lowest estimate, as a fraction of the configured rate.
+/// Traffic below this fraction of the configured rate is not taken for the cause of a queue.
 const MIN_RATE_FRACTION: f64 = 0.05;
 
 pub(super) struct RateEstimator {
@@ -118,9 +118,11 @@ impl RateEstimator {
         }
         let is_sustained =
             excess.min(previous_excess) * MAX_EXCESS_RATIO > excess.max(previous_excess);
-        if self.advance_overload(signal, excess, is_sustained, duration) {
-            let rate = compute_rate(delivered_fraction).min(self.get_rate());
-            let rate = rate.max(self.configured_rate * MIN_RATE_FRACTION);
+        // A sample can fall into either of two intervals, which makes the excess of one inexact.
+        let rate = compute_rate(1.0 - excess.midpoint(previous_excess)).min(self.get_rate());
+        let min_rate = self.configured_rate * MIN_RATE_FRACTION;
+        if self.advance_overload(signal, excess, is_sustained && rate >= min_rate, duration) {
+            let rate = rate.max(min_rate);
             self.measurement = Measurement { rate, age: Duration::ZERO };
         }
     }

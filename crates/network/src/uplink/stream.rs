@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use super::{TrafficClass, TurnRequest, Uplink, add_tcp_headers};
 
-/// Paces the writes to `S`, in the class that `C` returns for each. Reads pass unchanged.
+/// Paces the writes to `S`, in the class that `C` returns for each. Reads are only counted.
 pub struct PacedStream<S, C> {
     inner: S,
     uplink: Option<Uplink>,
@@ -51,7 +51,12 @@ impl<S: AsyncRead + Unpin, C: Unpin> AsyncRead for PacedStream<S, C> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.inner).poll_read(context, buffer)
+        let filled_bytes = buffer.filled().len();
+        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        if let Some(uplink) = &self.uplink {
+            uplink.record_stream_input(buffer.filled().len() - filled_bytes);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 

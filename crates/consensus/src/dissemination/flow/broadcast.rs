@@ -7,15 +7,15 @@ use std::time::Duration;
 use kiravale_types::{Batch, Incarnation, TokenBucket, ValidatorIndex, ValidatorSet};
 
 use super::forwarding::sign_route;
+use super::get_min_copy_count;
 use super::relay_groups::{Group, select_groups};
 use crate::dissemination::Environment;
 use crate::policy::{
-    AVERAGE_COPY_FRACTION, COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MIN_COPY_COUNT,
-    MIN_RELAYED_SLACK, RELAY_BURST, RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION,
-    ROUTE_LIFETIME,
+    AVERAGE_COPY_FRACTION, COPY_BURST, COPY_FRACTION, HIDDEN_DETOUR, MAX_SLACK, MIN_RELAYED_SLACK,
+    RELAY_BURST, RELAY_GROUP_SIZE, RELAY_LOSS_DELAY, RELAY_PENALTY_DURATION, ROUTE_LIFETIME,
 };
 use crate::reindexing::IndexMap;
-use crate::{Action, Heartbeat, Recipient};
+use crate::{Action, Heartbeat, Recipient, Route};
 
 pub(crate) struct Broadcast {
     /// The bytes of the copies that this validator sends itself.
@@ -86,12 +86,21 @@ impl Broadcast {
             peer != env.config.own_index
                 && env.peers.get_flow_report(peer).is_none_or(|report| report.is_subscribed)
         };
-        let recipients: Vec<_> =
-            env.get_committee().iter_validators().filter(is_subscribed).collect();
+        // A copy for a closed link costs no bandwidth, and so needs no relay.
+        let (disconnected, recipients): (Vec<_>, Vec<_>) = (env.get_committee().iter_validators())
+            .filter(is_subscribed)
+            .partition(|&peer| env.is_disconnected(peer));
+        for recipient in disconnected.into_iter().map(Recipient::One) {
+            env.push_action(Action::SendBatch(recipient, batch.clone(), Route::Direct, MAX_SLACK));
+        }
         let copy_count = (self.copy_budget.get_balance(now) / byte_count).min(recipients.len());
         self.copy_budget.take_tokens(copy_count * byte_count, now);
-        let groups =
-            self.select_routes(env, recipients, copy_count.max(MIN_COPY_COUNT), byte_count);
+        let groups = self.select_routes(
+            env,
+            recipients,
+            copy_count.max(get_min_copy_count(env.get_committee())),
+            byte_count,
+        );
         let get_slack = |&Group { relay, members }: &Group| {
             let routes = members.iter().chain([relay]).map(|to| [env.config.own_index, relay, to]);
             routes.map(|route| env.slack.get_relayed_slack(&env.peers, route)).min()

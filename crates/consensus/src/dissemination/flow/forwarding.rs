@@ -7,11 +7,12 @@ use kiravale_types::{
 };
 
 use super::broadcast::get_copy_rate;
+use super::get_min_copy_count;
 use crate::dissemination::Environment;
 use crate::policy::{
     BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_RELAY_FACTOR,
-    MAX_SMALL_BATCHES_PER_S, MIN_COPY_COUNT, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST,
-    RELAY_QUOTA_DECAY, RESERVED_BYTES_PER_S, WINDOW_BATCH_COUNT,
+    MAX_SMALL_BATCHES_PER_S, MIN_FULL_BATCH_BYTES, RECEIVE_BURST, RELAY_BURST, RELAY_QUOTA_DECAY,
+    RESERVED_BYTES_PER_S, WINDOW_BATCH_COUNT,
 };
 use crate::recent_cache::RecentCache;
 use crate::reindexing::IndexMap;
@@ -125,8 +126,10 @@ impl Forwarding {
         let Environment { config, grants, .. } = env;
         let (size, now) = (self.quotas.len() as u64, env.get_time());
         let lane_rate = grants.compute_byte_rate(grants.get_lane_rate(config.own_index));
-        let copy_rate = get_copy_rate(env).max(lane_rate * MIN_COPY_COUNT as u64);
-        let own_rate = copy_rate.min(lane_rate * (size - 1)) + grants.reply_rate;
+        let copy_rate =
+            get_copy_rate(env).max(lane_rate * get_min_copy_count(env.get_committee()) as u64);
+        let own_rate =
+            copy_rate.min(lane_rate * (env.peers.get_alive().len() as u64 - 1)) + grants.reply_rate;
         let max_rate = grants.get_total_rate().max(RESERVED_BYTES_PER_S) as f64 * MAX_RELAY_FACTOR;
         let spare_rate = grants.uplink_rate.saturating_sub(own_rate).min(max_rate as u64);
         self.total.set_rate(spare_rate, now);

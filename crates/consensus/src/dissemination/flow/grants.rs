@@ -10,12 +10,12 @@ use std::time::Duration;
 use kiravale_types::{Batch, TokenBucket, ValidatorIndex};
 
 use super::capacity::Capacity;
-use super::compute_batch_cost;
+use super::{compute_batch_cost, get_min_copy_count};
 use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
-    COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_COPY_COUNT,
-    MIN_FULL_BATCH_BYTES, RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
+    COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_FULL_BATCH_BYTES,
+    RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
 use crate::reindexing::IndexMap;
 use crate::{Config, LinkRates};
@@ -110,9 +110,7 @@ impl Grants {
         let received_cost: usize = self.received_costs.iter().sum();
         self.cost_per_byte = (received_cost + MIN_FULL_BATCH_BYTES) as f64
             / (self.received_bytes + MIN_FULL_BATCH_BYTES) as f64;
-        // The average validator sends as much as it receives.
-        self.capacity.max_rate =
-            uplink_rate.min(downlink_rate) * DOWNLINK_FRACTION * self.cost_per_byte;
+        self.capacity.max_rate = downlink_rate * DOWNLINK_FRACTION * self.cost_per_byte;
     }
 
     /// Runs once per heartbeat.
@@ -151,8 +149,8 @@ impl Grants {
         let lowest_grant = get_highest(grants.len()).unwrap_or(self.own_grant);
         let common_grant = quorum_grant.min(lowest_grant.max(guaranteed));
         self.common_grant = common_grant;
-        let copy_count = MIN_COPY_COUNT.min(committee.get_size() - 1) as u64;
-        self.send_rate = common_grant.min(self.uplink_rate / copy_count);
+        let max_byte_rate = self.uplink_rate / get_min_copy_count(committee) as u64;
+        self.send_rate = common_grant.min((max_byte_rate as f64 * self.cost_per_byte) as u64);
         // Faulty validators can tell an owner higher grants than they tell this validator.
         let weak_quorum_grant = get_highest(committee.get_weak_quorum()).unwrap_or(0);
         self.receive_rate = weak_quorum_grant.max(self.own_grant) * 5 / 4;

@@ -42,7 +42,7 @@ pub(super) struct LinkMeter {
     paths: [PathSamples; 2],
     uplink: RateEstimator,
     downlink: RateEstimator,
-    /// The datagram bytes that have arrived in this interval.
+    /// The bytes that have arrived in this interval.
     received_bytes: u64,
     /// The last intervals, each with its `received_bytes`.
     traffic: VecDeque<(SentTraffic, u64)>,
@@ -76,8 +76,12 @@ impl LinkMeter {
     pub fn add_sample(&mut self, sample: &PathSample) {
         self.paths[sample.direction as usize].add_sample(sample);
         if sample.direction == Direction::Inbound {
-            self.received_bytes += sample.received_bytes;
+            self.add_received_bytes(sample.received_bytes);
         }
+    }
+
+    pub fn add_received_bytes(&mut self, byte_count: u64) {
+        self.received_bytes += byte_count;
     }
 
     /// Delay up to `thread_backlog` is attributed to the processor.
