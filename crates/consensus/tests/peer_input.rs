@@ -637,7 +637,7 @@ fn grants_relay_quotas_and_answers_follow_the_measured_link() {
     }
     // The uplink carries 1,000,000 bytes in these 10 s.
     assert!((250_000..500_000).contains(&answer_bytes), "answer_bytes is {answer_bytes}");
-    assert!((5000..30_000).contains(&flow.grant_bytes_s), "{flow:?}");
+    assert!((1000..30_000).contains(&flow.grant_bytes_s), "{flow:?}");
     assert!((10_000..100_000).contains(&flow.relay_quota_bytes_s), "{flow:?}");
 }
 

@@ -357,8 +357,6 @@ impl<H: FrameHandler> Link<H> {
         socket: &Socket,
         round_trip: Duration,
     ) -> io::Result<Infallible> {
-        let uplink = Some(self.transport.get_uplink().clone());
-        let stream = PacedStream::new(stream, uplink, || TrafficClass::CatchUp);
         let mut reader = FrameReader::new(stream, self.channel.get_max_frame_bytes());
         // The timer is periodic, because resetting it on every read would take the runtime's lock.
         let mut timer = pin!(sleep(KEEPALIVE_INTERVAL));
@@ -378,6 +376,9 @@ impl<H: FrameHandler> Link<H> {
                             biased;
                             result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
                                 *silence.lock() = Duration::ZERO;
+                    if let Ok(read_bytes) = result {
+                        self.transport.get_uplink().record_stream_input(read_bytes);
+                    }
                     if !frames.is_empty() || !reader.is_between_frames() {
                         keepalive.record_read();
                     }

@@ -86,6 +86,7 @@ struct MeterState {
     interval_started_at: Instant,
     /// Each class's [`ClassState::sent_bytes`] at that time.
     sent_bytes: [u64; TrafficClass::ALL.len()],
+    max_backlog: Duration,
 }
 
 struct State {
@@ -148,7 +149,12 @@ impl Uplink {
         Self(Arc::new(Shared {
             bytes_per_s: AtomicU64::new(meter.get_pace() as u64),
             stream_input_bytes: AtomicU64::new(0),
-            meter: Mutex::new(MeterState { meter, interval_started_at, sent_bytes }),
+            meter: Mutex::new(MeterState {
+                meter,
+                interval_started_at,
+                sent_bytes,
+                max_backlog: Duration::ZERO,
+            }),
             state: Mutex::new(State { drained_at: Instant::now(), classes: Default::default() }),
             waiter_notify: Notify::new(),
         }))
@@ -172,7 +178,9 @@ impl Uplink {
         fault_limit: usize,
         thread_backlog: Duration,
     ) {
-        let MeterState { meter, interval_started_at, sent_bytes } = &mut *self.0.meter.lock();
+        let MeterState { meter, interval_started_at, sent_bytes, max_backlog } =
+            &mut *self.0.meter.lock();
+        *max_backlog = thread_backlog.max(*max_backlog);
         samples.iter().for_each(|sample| meter.add_sample(sample));
         let duration = interval_started_at.elapsed();
         if duration < MIN_INTERVAL {
@@ -185,9 +193,11 @@ impl Uplink {
         let total_bytes = TrafficClass::ALL.into_iter().map(count_bytes).sum();
         let [control_bytes, reply_bytes] =
             [TrafficClass::Control, TrafficClass::Reply].map(count_bytes);
-        let sent = SentTraffic { duration, total_bytes, control_bytes, reply_bytes };
+        let thread_backlog = std::mem::take(max_backlog);
+        let sent =
+            SentTraffic { duration, total_bytes, control_bytes, reply_bytes, thread_backlog };
         meter.add_received_bytes(self.0.stream_input_bytes.swap(0, Ordering::Relaxed));
-        meter.end_interval(sent, fault_limit, thread_backlog);
+        meter.end_interval(sent, fault_limit);
         self.0.bytes_per_s.store(meter.get_pace() as u64, Ordering::Relaxed);
     }
 

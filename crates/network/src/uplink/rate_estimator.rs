@@ -17,7 +17,7 @@ use std::time::Duration;
 use super::path_samples::LinkSignal;
 
 /// A shorter queue is the result of bursts and jitter.
-const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(20);
+const MIN_QUEUEING_DELAY: Duration = Duration::from_millis(30);
 /// The least growth of the queueing delay, per unit of time, that shows an overload.
 const MIN_DELAY_GRADIENT: f64 = 0.02;
 /// Less loss may be random.
@@ -88,11 +88,12 @@ impl RateEstimator {
     }
 
     /// Ends an interval of `duration`. `compute_rate` returns the delivered rate, given the fraction
-    /// of the offered rate that the link delivers.
+    /// of the offered rate that the link delivers. Up to `processor_delay` of the delay may not be the link's.
     pub fn update_rate(
         &mut self,
         signal: Option<LinkSignal>,
         duration: Duration,
+        processor_delay: Duration,
         compute_rate: impl Fn(f64) -> f64,
     ) {
         self.measurement.age += duration;
@@ -121,7 +122,11 @@ impl RateEstimator {
         // A sample can fall into either of two intervals, which makes the excess of one inexact.
         let rate = compute_rate(1.0 - excess.midpoint(previous_excess)).min(self.get_rate());
         let min_rate = self.configured_rate * MIN_RATE_FRACTION;
-        if self.advance_overload(signal, excess, is_sustained && rate >= min_rate, duration) {
+        let queueing_delay = queueing_delay.saturating_sub(processor_delay);
+        let is_overloaded = is_sustained
+            && rate >= min_rate
+            && self.is_congested(LinkSignal { queueing_delay, ..signal });
+        if self.advance_overload(signal, excess, is_overloaded, duration) {
             let rate = rate.max(min_rate);
             self.measurement = Measurement { rate, age: Duration::ZERO };
         }
@@ -132,25 +137,25 @@ impl RateEstimator {
         &mut self,
         signal: LinkSignal,
         excess: f64,
-        is_sustained: bool,
+        is_overloaded: bool,
         duration: Duration,
     ) -> bool {
         let Some(overload) = &mut self.overload else {
-            self.overload = is_sustained.then_some(Overload {
+            self.overload = is_overloaded.then_some(Overload {
                 confirmed_measurement: self.measurement,
                 measurement_count: 1,
                 checked_delay: signal.queueing_delay,
                 unchecked_duration: Duration::ZERO,
                 checked_excess: excess,
             });
-            return is_sustained;
+            return is_overloaded;
         };
         overload.unchecked_duration += duration;
         overload.checked_delay = overload.checked_delay.max(signal.queueing_delay);
         if overload.unchecked_duration < RESPONSE_TIME {
             return false;
         }
-        let is_falling = signal.queueing_delay + MIN_QUEUEING_DELAY / 2 <= overload.checked_delay
+        let is_falling = signal.queueing_delay + MIN_QUEUEING_DELAY / 3 <= overload.checked_delay
             || excess + MIN_LOSS_FRACTION <= overload.checked_excess;
         overload.checked_excess = excess;
         (overload.checked_delay, overload.unchecked_duration) =

@@ -106,10 +106,11 @@ impl Grants {
         (self.uplink_rate, self.downlink_rate) = (uplink_rate as u64, downlink_rate as u64);
         self.reply_rate = measured_rates.map_or(0, |rates| rates.replies.min(self.uplink_rate / 2));
         self.uplink_budget.set_rate(self.uplink_rate, now);
-        // The added batch keeps the few requests of an idle ledger from determining the ratio.
         let received_cost: usize = self.received_costs.iter().sum();
-        self.cost_per_byte = (received_cost + MIN_FULL_BATCH_BYTES) as f64
-            / (self.received_bytes + MIN_FULL_BATCH_BYTES) as f64;
+        // The few small batches of an idle ledger say little about the next burst.
+        let max_cost_per_byte = 1.0 + self.received_bytes as f64 / MIN_FULL_BATCH_BYTES as f64;
+        self.cost_per_byte = (received_cost as f64 / self.received_bytes.max(1) as f64)
+            .clamp(1.0, max_cost_per_byte);
         self.capacity.max_rate = downlink_rate * DOWNLINK_FRACTION * self.cost_per_byte;
     }
 

@@ -35,6 +35,8 @@ pub(super) struct SentTraffic {
     pub total_bytes: u64,
     pub control_bytes: u64,
     pub reply_bytes: u64,
+    /// The highest lateness of its thread.
+    pub thread_backlog: Duration,
 }
 
 pub(super) struct LinkMeter {
@@ -84,33 +86,27 @@ impl LinkMeter {
         self.received_bytes += byte_count;
     }
 
-    /// Delay up to `thread_backlog` is attributed to the processor.
-    pub fn end_interval(
-        &mut self,
-        sent: SentTraffic,
-        fault_limit: usize,
-        thread_backlog: Duration,
-    ) {
+    pub fn end_interval(&mut self, sent: SentTraffic, fault_limit: usize) {
         self.traffic.truncate(TRAFFIC_INTERVAL_COUNT - 1);
         self.traffic.push_front((sent, std::mem::take(&mut self.received_bytes)));
         let sent_rate = self.compute_peak_rate(|(sent, _)| sent.total_bytes);
         let received_rate = self.compute_peak_rate(|&(_, received_bytes)| received_bytes);
         // No estimate lowers the control traffic, so one near its rate would only delay votes.
         let min_rate = 2.0 * self.compute_peak_rate(|(sent, _)| sent.control_bytes);
-        let [outbound, inbound] = self.paths.each_mut().map(|paths| {
-            let signal = paths.take_signal(fault_limit)?;
-            let queueing_delay = signal.queueing_delay.saturating_sub(thread_backlog);
-            Some(LinkSignal { queueing_delay, ..signal })
-        });
+        let [outbound, inbound] = self.paths.each_mut().map(|paths| paths.take_signal(fault_limit));
+        let backlogs = self.traffic.iter().map(|(sent, _)| sent.thread_backlog);
+        // The peer's thread adds to a path's delay too, and carries a similar load.
+        let processor_delay = 2 * backlogs.max().unwrap_or_default();
         // If most validators' links are overloaded in one direction, all paths show it in both. The
         // busier direction is then the overloaded one, and the other is at least as fast.
         let is_ambiguous = inbound.is_some_and(|signal| self.downlink.is_congested(signal));
         let min_uplink_rate = if is_ambiguous { received_rate.max(min_rate) } else { min_rate };
-        self.uplink.update_rate(outbound, sent.duration, |delivered_fraction| {
+        self.uplink.update_rate(outbound, sent.duration, processor_delay, |delivered_fraction| {
             (sent_rate * delivered_fraction).max(min_uplink_rate)
         });
-        self.downlink
-            .update_rate(inbound, sent.duration, |_| received_rate.max(sent_rate).max(min_rate));
+        self.downlink.update_rate(inbound, sent.duration, processor_delay, |_| {
+            received_rate.max(sent_rate).max(min_rate)
+        });
         let rates = self.get_rates();
         tracing::trace!(?outbound, ?inbound, sent_rate, received_rate, ?rates, "link interval");
     }

@@ -105,8 +105,9 @@ impl Model {
             total_bytes: sent_bytes as u64 * u64::from(is_outbound),
             control_bytes: 0,
             reply_bytes: 0,
+            thread_backlog: self.thread_backlog,
         };
-        self.meter.end_interval(sent, FAULT_LIMIT, self.thread_backlog);
+        self.meter.end_interval(sent, FAULT_LIMIT);
     }
 
     fn assert_full_link_with_short_queue(&mut self) {
@@ -197,7 +198,8 @@ fn busy_processor_does_not_lower_the_estimate() {
     let mut model = Model::new(1, 1.0, 0.5);
     model.direction = Direction::Inbound;
     for step in 0..50 {
-        model.thread_backlog = Duration::from_millis(10 * step);
+        // A tick can be punctual while datagrams wait.
+        model.thread_backlog = Duration::from_millis(6 * step * (step % 3 / 2));
         model.added_signals.fill(build_signal(10 * step, 0.0));
         assert_eq!(model.run_intervals(1).min_estimate, CONFIGURED_RATE);
     }
