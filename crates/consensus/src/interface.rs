@@ -6,7 +6,7 @@ use std::time::Duration;
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
     Batch, BatchId, BlockDraft, CertifiedHead, ChainState, Digest, Height, PositionRange,
-    PublicKey, Request, Timestamp, ValidatorIndex, ValidatorSet,
+    PublicKey, Request, Timestamp, ValidatorIndex,
 };
 
 use crate::{LinkEvent, Message, Record, RefusalReason, RelayHeader, Route, SyncTicket};
@@ -182,8 +182,6 @@ pub struct Backlogs {
     pub uplink: Duration,
     /// The rates at which the link drains its queues, if the driver measures them.
     pub link_rates: Option<LinkRates>,
-    /// The peers whose lane link uses TCP.
-    pub tcp_peers: ValidatorSet,
 }
 
 /// The estimated rates of a validator's link, in bytes per second with packet headers.

@@ -248,9 +248,7 @@ impl Dispatcher {
             downlink: rates.downlink,
             replies: rates.replies,
         });
-        let tcp_peers = (self.transport.get_connected_peers(Channel::Lane, &self.committee))
-            .difference(self.transport.get_datagram_peers(Channel::Lane, &self.committee));
-        Backlogs { processor, uplink: self.transport.get_uplink_backlog(), link_rates, tcp_peers }
+        Backlogs { processor, uplink: self.transport.get_uplink_backlog(), link_rates }
     }
 
     fn dispatch_actions(&self, actions: Vec<Action>) {

@@ -47,7 +47,7 @@ fn lane_sends_at_the_rate_of_its_uplink() {
     run_with_settings(4, limit_uplink, |script| {
         script.wait_for_optimistic_mode()?;
         let [a, b, ..] = script.assign_roles();
-        let requests: Vec<_> = (0..150).map(|_| script.submit_new_request(a)).collect();
+        let requests: Vec<_> = (0..175).map(|_| script.submit_new_request(a)).collect();
         let Payload::Batch(batch) = script.sign_batch(a, 0, &requests[..1]) else {
             panic!("expected a batch")
         };

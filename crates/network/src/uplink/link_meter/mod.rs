@@ -6,7 +6,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::path_samples::{Direction, LinkSignal, PathSample, PathSamples};
+use super::path_samples::{Direction, PathSample, PathSamples};
 use super::rate_estimator::RateEstimator;
 
 /// The shortest interval. It spans two ticks of the sessions, also if the first one was late.

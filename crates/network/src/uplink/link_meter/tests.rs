@@ -4,6 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
+use crate::uplink::path_samples::LinkSignal;
 use kiravale_types::MemberId;
 
 const CONFIGURED_RATE: f64 = 12.5e6;

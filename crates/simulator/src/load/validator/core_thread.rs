@@ -127,7 +127,6 @@ impl Process {
                     configured_rate,
                     time,
                 )),
-                ..Backlogs::default()
             };
             core.events.push((Event::Backlog(backlog), time));
         }
