@@ -583,3 +583,31 @@ async fn unused_bulk_connection_is_closed_if_it_stays_silent_after_a_request() {
     .await;
     assert!(second.transport.is_connected(FIRST, Channel::Control));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn dead_connection_of_an_idle_lane_is_closed_once_a_record_waits_on_it() {
+    const BPF_RET: u16 = 6;
+    let cluster = Cluster::new(2);
+    let mut second = cluster.start_node(SECOND);
+    let mut control = cluster.open_control_channel().await;
+    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Lane as u8);
+    let lane = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
+    second.wait_for_connections(2).await;
+    let filter = [socket2::SockFilter::new(BPF_RET, 0, 0, 0)];
+    socket2::SockRef::from(lane.get_ref().0).attach_filter(&filter).unwrap();
+    let (committee, key) = (cluster.consortium.committee.clone(), cluster.get_key(SECOND).clone());
+    // This sends a standby record, which the session does not acknowledge.
+    second.transport.update_membership(kiravale_network::Membership {
+        committee,
+        key,
+        is_voter: false,
+    });
+    let deadline = tokio::time::Instant::now() + kiravale_network::socket::MAX_ROUND_TRIP * 3 / 4;
+    while second.transport.is_connected(FIRST, Channel::Lane) {
+        assert!(tokio::time::Instant::now() < deadline, "the lane connection is still open");
+        control.write_all(&encode_keepalive()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(second.transport.is_connected(FIRST, Channel::Control));
+}

@@ -6,6 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -22,7 +23,7 @@ use crate::session::{
     ETHERNET_MTU, MAX_RECORD_BYTES, PADDING_BYTES, Session, SessionOptions, TICK_INTERVAL,
     UDP_HEADER_BYTES,
 };
-use crate::socket::read_path_mtu;
+use crate::socket::{read_path_mtu, scale_timeout, set_user_timeout};
 use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 
 /// An IPv6 header is this much longer than an IPv4 header.
@@ -32,6 +33,8 @@ const MAX_WARM_UP_BYTES: usize = 2 << 20;
 /// The links of a validator have this many different intervals, so that few send padding at a time.
 const WARM_UP_INTERVAL_COUNT: u32 = 32;
 const MIN_WARM_UP_INTERVAL: Duration = Duration::from_millis(500);
+/// Datagrams keep a session open, so only TCP can notice that a record stays unacknowledged.
+const MIN_USER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The keys and the address of a connection, taken before it is split.
 pub(super) struct SessionSetup {
@@ -49,6 +52,8 @@ impl SessionSetup {
         let is_dialer = matches!(stream, TlsStream::Client(_));
         let peer_address = inspect_socket(stream, TcpStream::peer_addr)?;
         let mtu = inspect_socket(stream, read_path_mtu).unwrap_or(ETHERNET_MTU);
+        let user_timeout = Some(scale_timeout(MIN_USER_TIMEOUT, round_trip));
+        inspect_socket(stream, |socket| set_user_timeout(&SockRef::from(socket), user_timeout))?;
         Ok(Self { sealer, opener, peer_address, is_dialer, mtu, round_trip })
     }
 }

@@ -1,4 +1,4 @@
-//! Turns peers' frames into events, on the task of each connection.
+//! Turns peers' frames into events, on the thread that receives them.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
