@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -40,6 +40,8 @@ thread_local! {
 /// Dropping it drops the threads' tasks, and joins the threads.
 pub struct ConnectionThreads {
     shared: Arc<Shared>,
+    /// A thread stops polling when its sender is dropped, and ends once all have stopped.
+    _stop_senders: Vec<oneshot::Sender<()>>,
     _threads: Vec<RuntimeThread>,
 }
 
@@ -59,8 +61,8 @@ struct Shared {
     connection_count: AtomicUsize,
 }
 
-/// The thread ends when the sender is dropped.
-struct RuntimeThread(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
+/// Dropping it joins the thread.
+struct RuntimeThread(Option<JoinHandle<()>>);
 
 /// Returns the number of threads for this machine.
 pub(super) fn choose_thread_count() -> usize {
@@ -75,15 +77,36 @@ pub(super) fn get_thread_index() -> usize {
 impl ConnectionThreads {
     pub(super) fn start(thread_count: usize) -> io::Result<Self> {
         let blocking_thread_count = MAX_BLOCKING_THREAD_COUNT / thread_count;
-        let threads = (0..thread_count).map(|it| RuntimeThread::start(it, blocking_thread_count));
-        let (runtimes, threads) = threads.collect::<io::Result<_>>()?;
-        Ok(Self { shared: Shared::new(runtimes).into(), _threads: threads })
+        let (polling_lock, mut runtimes, mut threads) = (Arc::default(), Vec::new(), Vec::new());
+        // After an error they are dropped before `threads`.
+        let mut stop_senders = Vec::new();
+        for index in 0..thread_count {
+            let (stop_sender, stop_receiver) = oneshot::channel();
+            stop_senders.push(stop_sender);
+            let (runtime, thread) = RuntimeThread::start(
+                index,
+                blocking_thread_count,
+                stop_receiver,
+                Arc::clone(&polling_lock),
+            )?;
+            runtimes.push(runtime);
+            threads.push(thread);
+        }
+        Ok(Self {
+            shared: Shared::new(runtimes).into(),
+            _stop_senders: stop_senders,
+            _threads: threads,
+        })
     }
 
     /// Uses the current runtime as the only thread, so that a test can pause its clock.
     #[cfg(test)]
     pub(super) fn from_current_runtime() -> Self {
-        Self { shared: Shared::new(vec![Handle::current()]).into(), _threads: Vec::new() }
+        Self {
+            shared: Shared::new(vec![Handle::current()]).into(),
+            _stop_senders: Vec::new(),
+            _threads: Vec::new(),
+        }
     }
 
     /// Iterates over the threads' runtimes, by index.
@@ -153,8 +176,13 @@ impl Shared {
 }
 
 impl RuntimeThread {
-    fn start(index: usize, blocking_thread_count: usize) -> io::Result<(Handle, Self)> {
-        let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+    /// Each thread holds `polling_lock` for reading while it polls tasks.
+    fn start(
+        index: usize,
+        blocking_thread_count: usize,
+        stop_receiver: oneshot::Receiver<()>,
+        polling_lock: Arc<RwLock<()>>,
+    ) -> io::Result<(Handle, Self)> {
         let (runtime_sender, runtime_receiver) = std::sync::mpsc::channel();
         let thread = thread::Builder::new().name("api".to_owned()).spawn(move || {
             THREAD_INDEX.set(index);
@@ -163,21 +191,25 @@ impl RuntimeThread {
             builder.global_queue_interval(1).max_blocking_threads(blocking_thread_count);
             match builder.thread_name("api").enable_all().build() {
                 Ok(runtime) => {
+                    let polling_guard = polling_lock.read();
                     _ = runtime_sender.send(Ok(runtime.handle().clone()));
                     _ = runtime.block_on(stop_receiver);
+                    // A task that has moved keeps its timers, which panic if they are polled after their
+                    // runtime's shutdown. So this runtime outlives the polls of all threads.
+                    drop(polling_guard);
+                    drop(polling_lock.write());
                 }
                 Err(error) => _ = runtime_sender.send(Err(error)),
             }
         })?;
         let runtime = runtime_receiver.recv().map_err(io::Error::other)??;
-        Ok((runtime, Self(Some((stop_sender, thread)))))
+        Ok((runtime, Self(Some(thread))))
     }
 }
 
 impl Drop for RuntimeThread {
     fn drop(&mut self) {
-        if let Some((stop_sender, thread)) = self.0.take() {
-            drop(stop_sender);
+        if let Some(thread) = self.0.take() {
             // The panic hook has already reported a panic.
             _ = thread.join();
         }
@@ -228,6 +260,22 @@ mod tests {
             threads.shared.active_count.load(Ordering::Relaxed)
         });
         assert_eq!(counts, [1, 2, 3, 3, 3, 2, 2, 1]);
+    }
+
+    #[tokio::test]
+    async fn stop_polls_no_timer_of_a_runtime_that_has_shut_down() {
+        for (timer_index, task_index) in [(0, 1), (1, 0)].repeat(20) {
+            let threads = ConnectionThreads::start(2).unwrap();
+            let runtimes = &threads.shared.runtimes;
+            let timer = {
+                let _runtime_context = runtimes[timer_index].enter();
+                tokio::time::sleep(Duration::from_secs(3600))
+            };
+            let task = runtimes[task_index].spawn(timer);
+            runtimes[task_index].spawn(async {}).await.unwrap();
+            drop(threads);
+            assert!(task.await.unwrap_err().is_cancelled());
+        }
     }
 
     #[tokio::test]
