@@ -57,6 +57,21 @@ Imports there came 20 to 55 MB at a time, because each range waits for its slowe
 **The rate limit's gain was not measured alone.** A congested source serves the rate of the lanes, so q sources give each of f peers twice the
 ledger's growth. It may be why pair 3 is slower than pair 1.
 
+### 31 validators
+
+One valid run of `region_outage.toml`, with priority on all 32 hardware threads, and with the other changes of this release up to e9f1437.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| p99 while the ten catch up, ms | 2,841 | 797 |
+| Catch-up, s | 16 to 31 | 13 to 15 |
+| Optimistic mode after the return, s | 43 | 28 |
+
+For ten gaps of 340 MB the voters sent 1.2 GB, challenges included, and the ten 2.5 GB. Four terms passed to a successor, and no view was nullified in those 30 s.
+
+**`catch_up_4gb.toml` has no usable figure.** At a load average over 120, ef10ebd had a higher p99 while the validator was down than while it caught up, 835 against 632 ms at half
+the load, and the time limit ended the run of the new build.
+
 ## Cost per record, and one import
 
 For 4.3 GB of 512-byte payloads, a profile gave the sources and the downloader together 3.5 µs per record, of which over a third is the SHA-256 that T3 requires
@@ -86,4 +101,4 @@ With eleven validators the removal gave 1,077 and 1,029 ms. The second run had n
 - **K309 and K139 stay open.** In their tests the validator votes 3.0 and 4.6 round trips after its start, and one that missed nothing after 4.1 in the second. The first commit
   needs over two more. At their round trips of 1 s and 600 ms, only a start-up query inside the handshake could bring that reliably under 5 s.
 - **K9.** A start received 0.5 MB for a gap of 0.1 MB. Its test now also fails, and not as expected, above 40 KB per peer beyond twice the gap.
-- **K8 and N4** did not occur: no gap exceeded 1.1 s in the completed runs above, and all six set changes took effect.
+- **K8 and N4** were not traced, and did not occur. A campaign of 1,200 new seeds had no failure, no gap exceeded 1.1 s in the completed runs above, and all six set changes took effect.
