@@ -256,7 +256,6 @@ fn adds_restarts_and_removes_validators() {
 
 /// K357.
 #[test]
-#[should_panic(expected = "goodput collapses after the return")]
 fn goodput_holds_when_validators_return_to_slow_links() {
     let directory = tempfile::tempdir().unwrap();
     let workloads = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
@@ -269,4 +268,5 @@ fn goodput_holds_when_validators_return_to_slow_links() {
     let [goodput, offered] =
         ["goodput_tx_s", "offered_tx_s"].map(|key| report["phases"][4][key].as_f64().unwrap());
     assert!(goodput > 0.9 * offered, "goodput collapses after the return: {goodput} tx/s");
+    assert_eq!(report["violations"].as_array().unwrap().len(), 0);
 }
