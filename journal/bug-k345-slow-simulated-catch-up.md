@@ -1,4 +1,4 @@
-# K345: seed 61178 misses the 5 s timeout for equal ledgers (open)
+# K345: seed 61178 misses the 5 s timeout for equal ledgers
 
 **Found by.** The simulator's campaign.
 
@@ -10,6 +10,5 @@ The real driver downloads ranges of up to 32 MiB, so the limit appears to be the
 
 **Fix.** None was tried. A faster simulated download changes the timing of every seed, and needs an independent review.
 
-**Test.** `distant_validator_catches_up_within_5_s` is an expected failure.
-
-**Cost.** A campaign that includes this seed fails.
+**Test.** `distant_validator_catches_up_within_5_s` was an expected failure. It passes since a validator that is far behind
+[only downloads](returning-validators.md#older-bugs).
