@@ -122,3 +122,32 @@ fn find_failure(
     };
     (!is_allowed).then_some(StreamCondition::Writer)
 }
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::stream::StreamUpdate;
+
+    use super::*;
+
+    #[test]
+    fn a_second_winner_and_an_unfounded_rejection_are_reported() {
+        let (content, writer) = (TestConsortium::build_content(1, b""), MemberId(0));
+        let update = StreamUpdate::new("payment").with_expected_version(0);
+        let request = TestConsortium::new(4, 1).sign_updates(0, &content, &[update]);
+        let updates = request.iter_updates().flat_map(|it| it.check_conditions(writer, None));
+        let record = request.with_outcome(&StreamOutcome::Applied(AppliedUpdates {
+            writer,
+            updates: updates.collect(),
+        }));
+        let rejection = request.with_outcome(&StreamOutcome::Rejected(StreamRejection::new(
+            0,
+            StreamCondition::Version,
+            None,
+        )));
+        assert!(StreamModel::default().replay_entry(&rejection, Position(0), writer).is_err());
+        let mut model = StreamModel::default();
+        let results = [0, 1].map(|it| model.replay_entry(&record, Position(it), writer).is_ok());
+        assert_eq!(results, [true, false]);
+    }
+}
