@@ -39,6 +39,9 @@ A plain rotation lets lane 1 precede lane 2 in 30 of 31 blocks. Reversing every 
 Updates use the chains of ordered mode, keyed by their first call, so links, retries after a restart and withdrawal exist once. An update that expects
 no later version than the pending one is not linked: two callers of one client that compete each get a certified outcome.
 
+A model-made test found three ways around the link. An older record with the first update's id satisfied its successor (K590), so the second update
+now waits for the first. A file forgot a rejected row once that was no longer pending (K591). Python started coroutines in the event loop's order (K592).
+
 ## Measurements
 
 One run each, on 10 cores of a machine and a disk that builds shared, so the latencies are noisy.

@@ -2,7 +2,7 @@
 
 use std::panic::resume_unwind;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,7 +21,7 @@ use tokio::task::{JoinSet, unconstrained, yield_now};
 
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
-use crate::ordering::{ChainKey, Chains, Dependency};
+use crate::ordering::{ChainKey, Chains, Dependency, EntryGuard, Prerequisites};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
@@ -266,6 +266,13 @@ impl Client {
         };
         // Such a chain has taken it as the record's dependency.
         record.after.take_if(|_| is_stream_chain);
+        if !prerequisites.is_empty() {
+            permit.as_mut().await;
+            let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;
+            let client = Arc::downgrade(&self.0);
+            chains.runtime.spawn(sign_after(client, prerequisites, entry, record, permit));
+            return Ok(Submission { _client: Some(self.clone()), ..submission });
+        }
         // Dropping this call must fail its entry at once, so the task does not own that.
         let (entry, client) = (Arc::new(Mutex::new(Some(entry))), self.clone());
         let weak_entry = Arc::downgrade(&entry);
@@ -273,13 +280,6 @@ impl Client {
             permit.as_mut().await;
             let permit = permit.as_mut().take_output()?.ok()?;
             consume_budget().await;
-            for outcome in prerequisites {
-                if !matches!(outcome.await, Ok(Ok(_))) {
-                    let entry = weak_entry.upgrade()?.lock().take()?;
-                    entry.complete_entry(Err(Error::PredecessorFailed));
-                    return None;
-                }
-            }
             let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
             let result = client.sign_record(record, dependency).await;
             let entry = weak_entry.upgrade()?.lock().take()?;
@@ -439,6 +439,29 @@ impl Client {
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
         let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller, permit)));
         submission
+    }
+}
+
+/// Passes `record` to its chain once `prerequisites` are recorded. Its caller does not wait for that.
+async fn sign_after(
+    client: Weak<Shared>,
+    prerequisites: Prerequisites,
+    entry: EntryGuard,
+    record: Record,
+    permit: OwnedSemaphorePermit,
+) {
+    for outcome in prerequisites {
+        if !matches!(outcome.await, Ok(Ok(_))) {
+            return entry.complete_entry(Err(Error::PredecessorFailed));
+        }
+    }
+    let Some((client, dependency)) = client.upgrade().map(Client).zip(entry.get_dependency())
+    else {
+        return;
+    };
+    match client.sign_record(record, dependency).await {
+        Ok(request) => entry.set_request(request, permit, &client.0.jobs),
+        Err(error) => entry.complete_entry(Err(error)),
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Submission {
     pub(crate) retried_record: Option<(Record, Vec<EnvelopeUpdate>)>,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
+    /// Keeps the client that has yet to sign the request.
+    pub(crate) _client: Option<crate::Client>,
 }
 
 pub(crate) type Outcome = Result<CommitCertificate, Error>;
@@ -28,7 +30,7 @@ pub(crate) type Outcome = Result<CommitCertificate, Error>;
 impl Submission {
     pub(crate) fn open_channel() -> (oneshot::Sender<Outcome>, Self) {
         let (sender, outcome) = oneshot::channel();
-        (sender, Self { outcome, retried_record: None, _jobs: None })
+        (sender, Self { outcome, retried_record: None, _jobs: None, _client: None })
     }
 
     pub(crate) fn from_outcome(outcome: Outcome) -> Self {

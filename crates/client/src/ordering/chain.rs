@@ -27,6 +27,7 @@ pub(super) struct Chain {
 
 struct Entry {
     request_id: RequestId,
+    has_updates: bool,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
@@ -69,6 +70,17 @@ impl Chain {
         self.numbers.contains_key(request_id)
     }
 
+    pub fn is_last(&self, request_id: RequestId) -> bool {
+        self.entries.values().next_back().is_some_and(|entry| entry.request_id == request_id)
+    }
+
+    /// Returns the id of the last entry, if that is an update without an `after`. Its successor must await
+    /// its outcome, because an older record with that id would satisfy any `after` that names it.
+    pub fn find_unlinked_update(&self) -> Option<RequestId> {
+        let last = self.entries.values().next_back()?;
+        (last.has_updates && last.dependency.after.is_none()).then_some(last.request_id)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.entries.is_empty() && self.failed_records.is_empty()
     }
@@ -95,10 +107,12 @@ impl Chain {
         &mut self,
         number: u64,
         request_id: RequestId,
+        has_updates: bool,
         caller: oneshot::Sender<Outcome>,
     ) {
         let entry = Entry {
             request_id,
+            has_updates,
             dependency: self.attach_entry(number, request_id),
             revision: 0,
             successor: None,
@@ -114,7 +128,7 @@ impl Chain {
     /// Makes entry `number` the successor of the last earlier one that is not known to be recorded.
     ///
     /// Any copy of that predecessor satisfies its plain id. That suffices only if nothing precedes
-    /// it.
+    /// it and, for an update, with [`Chain::find_unlinked_update`].
     fn attach_entry(&mut self, number: u64, request_id: RequestId) -> Dependency {
         let mut earlier = self.entries.range_mut(..number).rev().map(|(_, entry)| entry);
         let Some(predecessor) = earlier.find(|entry| !entry.is_recorded) else {
@@ -123,7 +137,8 @@ impl Chain {
             return Dependency { after: recorded_id, hint: None };
         };
         let id = predecessor.request_id;
-        if earlier.next().is_none() && !id.is_label() {
+        let needs_link = predecessor.has_updates && predecessor.dependency.after.is_some();
+        if earlier.next().is_none() && !id.is_label() && !needs_link {
             return Dependency { after: Some(id), hint: None };
         }
         predecessor.successor = Some(number);
@@ -157,7 +172,7 @@ impl Chain {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
         // After a conflict, the versions that later records expect would be those of other records.
-        let has_updates = entry.signed.as_ref().is_some_and(|it| it.request.has_updates());
+        let has_updates = entry.has_updates;
         let error = match &result {
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);

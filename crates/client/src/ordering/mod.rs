@@ -40,7 +40,7 @@ pub(crate) enum ChainKey {
     Streams(u64),
 }
 
-/// The outcomes of records of other chains. Each must be recorded before an entry is signed.
+/// The outcomes of records that no link can require. Each must be recorded before an entry is signed.
 pub(crate) type Prerequisites = Vec<oneshot::Receiver<Outcome>>;
 
 /// For each chain, the ids to look up.
@@ -99,15 +99,25 @@ impl Chains {
         let is_pending = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
             chains.get(key).is_some_and(|chain| chain.is_pending(request_id))
         };
+        // Otherwise the outcome of a file's row would depend on when an earlier one fails.
+        let is_failed_row = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
+            matches!(key, ChainKey::Trade(_))
+                && chains.get(key).is_some_and(|chain| chain.failed_records.contains_id(request_id))
+        };
         *last_number += 1;
         let (number, request_id) = (*last_number, record.request_id);
         let mut predecessors = stream_routes.list_predecessors(&record.streams);
+        let follows_failed_row = predecessors.iter().any(|member| is_failed_row(chains, member));
         predecessors.retain(|member| is_pending(chains, member));
         let after = record.after.filter(|_| key.is_none());
         let key = key.unwrap_or_else(|| {
             let retried = stream_routes.find_record(request_id).filter(|it| is_pending(chains, it));
-            let member =
-                retried.or_else(|| predecessors.first().filter(|_| after.is_none()).cloned());
+            let member = retried.or_else(|| {
+                predecessors
+                    .iter()
+                    .find(|(key, id)| after.is_none() && chains[key].is_last(*id))
+                    .cloned()
+            });
             member.map_or(ChainKey::Streams(number), |(key, _)| key)
         });
         let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
@@ -115,21 +125,33 @@ impl Chains {
             callers.push(caller);
             return None;
         }
-        if !matches!(key, ChainKey::Streams(_)) && !chain.failed_records.admit_call(request_id) {
-            let _ = caller.send(Err(Error::PredecessorFailed));
+        let is_admitted = match key {
+            ChainKey::Streams(_) => true,
+            ChainKey::Trade(_) if follows_failed_row => {
+                chain.failed_records.append_id(request_id);
+                false
+            }
+            _ => chain.failed_records.admit_call(request_id),
+        };
+        predecessors.retain(|member| member.0 != key);
+        predecessors.extend(chain.find_unlinked_update().map(|id| (key.clone(), id)));
+        match is_admitted {
+            true => chain.push_entry(number, request_id, !record.streams.is_empty(), caller),
+            false => drop(caller.send(Err(Error::PredecessorFailed))),
+        }
+        if !record.streams.is_empty() {
+            let is_needed = |it: &ChainMember| is_pending(chains, it) || is_failed_row(chains, it);
+            stream_routes.insert_record((key.clone(), request_id), &record.streams, is_needed);
+        }
+        if !is_admitted {
             return None;
         }
-        chain.push_entry(number, request_id, caller);
         let mut prerequisites = Vec::new();
-        for (other_key, id) in predecessors.iter().filter(|member| member.0 != key) {
+        for (other_key, id) in &predecessors {
             let (sender, receiver) = oneshot::channel();
             let callers = chains.get_mut(other_key).and_then(|chain| chain.join_entry(*id));
             callers.expect("the predecessor is pending").push(sender);
             prerequisites.push(receiver);
-        }
-        if !record.streams.is_empty() {
-            let member = (key.clone(), request_id);
-            stream_routes.insert_record(member, &record.streams, |it| is_pending(chains, it));
         }
         Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
     }

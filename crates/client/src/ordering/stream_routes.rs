@@ -41,11 +41,11 @@ impl StreamRoutes {
         &mut self,
         member: ChainMember,
         updates: &[StreamUpdate],
-        is_pending: impl Fn(&ChainMember) -> bool,
+        is_needed: impl Fn(&ChainMember) -> bool,
     ) {
         if self.chain_keys.len() >= MIN_PRUNING_LENGTH.max(2 * self.pruned_length) {
-            self.routes.retain(|_, (member, _)| is_pending(member));
-            self.chain_keys.retain(|&request_id, key| is_pending(&(key.clone(), request_id)));
+            self.routes.retain(|_, (member, _)| is_needed(member));
+            self.chain_keys.retain(|&request_id, key| is_needed(&(key.clone(), request_id)));
             self.pruned_length = self.chain_keys.len();
         }
         self.chain_keys.insert(member.1, member.0.clone());

@@ -163,3 +163,47 @@ async fn an_omitted_version_is_returned_and_becomes_evidence() {
     let evidence = archive.evidence.lock().remove(0);
     assert_eq!(evidence.verify(&cluster.fixture.committee).unwrap().name, "member-0");
 }
+
+#[tokio::test]
+async fn the_successor_of_a_conflict_or_of_a_rejected_row_is_never_recorded() {
+    let cluster = Cluster::start().await;
+    let creation =
+        build_record(&[]).with_stream(StreamUpdate::new("title").with_writers(Writers::Anyone));
+    wait_for(cluster.create_client(1).submit(creation)).await.unwrap();
+    let (client, plain) = (cluster.create_client(0), build_record(&[]));
+    wait_for(client.submit(plain.clone())).await.unwrap();
+    let conflict = build_record(&[("title", 0)]).with_request_id(plain.request_id);
+    let outcomes = submit_all(&client, &[conflict, build_record(&[("title", 1)])]).await;
+    assert!(
+        matches!(outcomes[..], [Err(Error::Conflict(_)), Err(Error::PredecessorFailed)]),
+        "{outcomes:?}"
+    );
+    for version in 0..3 {
+        let row =
+            Record { trade_id: format!("LC-{version}"), ..build_record(&[("title", version)]) };
+        let outcome =
+            wait_for(wait_for(client.start_row_submission(row, false)).await.unwrap()).await;
+        assert_eq!(matches!(outcome.unwrap_err(), Error::PredecessorFailed), version > 0);
+    }
+    assert_eq!(wait_for(client.get_stream("title")).await.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn a_rejection_fails_no_update_of_another_stream() {
+    let cluster = Cluster::start().await;
+    let versions: [&[_]; 3] = [&[("first", 0), ("second", 0)], &[("first", 5)], &[("second", 1)]];
+    let outcomes = submit_all(&cluster.create_client(0), &versions.map(build_record)).await;
+    assert!(matches!(outcomes[..], [Ok(_), Err(Error::StreamRejected(_)), Ok(_)]), "{outcomes:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "K593")]
+async fn a_pipelined_retry_behind_a_rejection_returns_its_position() {
+    let cluster = Cluster::start().await;
+    let (client, records) =
+        (cluster.create_client(0), [0, 0, 1].map(|it| build_record(&[("title", it)])));
+    for (record, is_recorded) in records.iter().zip([true, false, true]) {
+        assert_eq!(wait_for(client.submit(record.clone())).await.is_ok(), is_recorded);
+    }
+    assert!(submit_all(&client, &records[1..]).await[1].is_ok(), "K593");
+}
