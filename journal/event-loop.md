@@ -47,6 +47,9 @@ The emulator's queues moved into that loop and lost their locks, with the same d
 | A lane's keepalive | None while the control session has input | A ping after 1.2 s of silence |
 | A bulk keepalive | None while that connection is unused | A flow that died alone is noticed 4 s after the next request, or by TCP's keepalive |
 
+`hundred_calm.toml` took 6.9 cores idle and 14.2 at 10 tx/s, against 11.5 and 24.5 on e5f01e5. That one run had the event loop, the interval and most of this table,
+but still lane keepalives, as datagrams. The thread then had 62% of the idle time, nearly all for heartbeats.
+
 ## Not built
 
 | Idea | Why not |
