@@ -287,6 +287,8 @@ mod tests {
         let [_, executor] = [(); 2].map(|()| threads.create_executor());
         executor.spawn_task(Box::pin(async move {
             while server.read_u8().await.is_ok() {
+                // A task moves between two polls, and one poll could serve two queries.
+                yield_to_ready_tasks().await;
                 server.write_u8(get_thread_index() as u8).await.unwrap();
             }
         }));
