@@ -337,12 +337,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [entry_count, set_number, approval_quorum, members, auditors, proposals, clients, protocol]
+                required: [entry_count, set_number, approval_quorum, members, auditors, proposals, clients, protocol, quotas]
                 properties:
                   members: { type: array, items: { type: object } }
                   auditors: { type: array, items: { type: object } }
                   proposals: { type: array, items: { type: object } }
                   protocol: { type: object }
+                  quotas: { type: object }
                   clients: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
@@ -597,7 +598,7 @@ components:
         stream_rejected: { $ref: "#/components/schemas/Certificate" }
         conflict: { $ref: "#/components/schemas/Certificate" }
     RefusalReason:
-      enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout]
+      enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout, quota_exhausted]
     Refused:
       type: object
       required: [refused]

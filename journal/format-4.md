@@ -52,13 +52,12 @@ new member has no id until its seal, so links name a candidate by its key.
 | register client with attributes | `member`, proven key, `is_read_only: bool`, `label: string` | |
 | reassign stream | `stream_id`, `expected_version: u64`, writers | |
 
-By rule 5, no bucket is charged before the first block of protocol 4. That block must therefore be recognizable in the ledger: it is the first with
-a seal of version 2, or with an input of a later layout. Neither exists yet: a batch of version 2 leaves no trace in a stored block.
+By rule 5, no bucket is charged before the first block of protocol 4. That block must therefore be recognizable in the ledger: its `inputs_digest` has a new tag
+([storage-quotas.md](storage-quotas.md)). The seal of version 2 below was not needed, and streams depart from their plan ([streams.md](streams.md)).
 
 ## Seals
 
-A seal of version 2 starts with `0xFFFF`, which is no sequencer's index, and the version `u8`. Its Matches are signed under `kiravale/match/v2`, and
-add `sync_duration_ms: u16` for the election. A handover keeps its layout.
+Seals, Matches and handovers keep their layouts. [K323](bug-k323-slow-disk-elected.md) did not need the planned version 2.
 
 ## Receipts and evidence
 

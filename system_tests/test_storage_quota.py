@@ -1,4 +1,4 @@
-"""An open bug. Only `pytest.fail` counts as the expected failure."""
+"""A member stops at its storage quota, and the others continue (K15)."""
 
 import subprocess
 from pathlib import Path
@@ -13,7 +13,6 @@ ROW_COUNT, PAYLOAD_BYTES = 400, 200_000
 VOLUME_SIZE = "256m"
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="storage has no quota")
 def test_one_client_key_cannot_fill_the_disks(tmp_path: Path) -> None:
     if subprocess.call([*NAMESPACE_COMMAND, "true"]) != 0:
         pytest.skip("this host does not allow a mount namespace")
@@ -29,6 +28,7 @@ def test_one_client_key_cannot_fill_the_disks(tmp_path: Path) -> None:
 
     with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
         devnet.run_command("kiravale", "submit", *other_record)
+        devnet.pass_proposal("propose set-quota --capacity-mb 4 --refill-mb-per-day 1", [0, 1, 2])
     script = f"""
         cp -a {devnet.path} copy
         mount -t tmpfs -o size={VOLUME_SIZE} volume {devnet.path}
@@ -40,3 +40,19 @@ def test_one_client_key_cannot_fill_the_disks(tmp_path: Path) -> None:
         assert run_submission("--file=rows.csv", "--import-id=rows") != 0
         if run_submission(*other_record) != 0:
             pytest.fail("another member's record does not commit after one key's file")
+
+
+def test_an_exhausted_quota_is_named_spares_retries_and_can_be_raised(new_devnet: Devnet) -> None:
+    devnet, record = new_devnet, ["submit", "--kind=payment_release", "--trade-id=LC-1"]
+    member = devnet.run_json_command("status")[0]["member"]
+    action = f"propose set-quota --member '{member}' --refill-mb-per-day 0 --capacity-mb"
+    first = [*record, "--payload=x", "--request-id=eb6305c9-1f7f-49de-aed0-16487c27b42d"]
+    position = devnet.run_json_command(*first)["entry"]["position"]
+    devnet.pass_proposal(f"{action} 1", [0, 1, 2])
+    for _ in range(10):
+        devnet.submit_record("LC-1", "x" * 100_000)
+    error = devnet.run_failing_command(*record, "--payload=x", "--timeout-s=4")
+    assert "QuotaExhausted" in error
+    assert devnet.run_json_command(*first)["entry"]["position"] == position
+    devnet.pass_proposal(f"{action} 2", [0, 1, 2])
+    devnet.submit_record("LC-1", "x")

@@ -244,13 +244,7 @@ impl ValidatorClient {
 
 /// Returns whether `request` is an entry of a governance key. A validator key cannot cancel.
 fn is_member_entry(request: &Request) -> bool {
-    let entry = GovernanceEntry::decode(request.get_payload());
-    !matches!(
-        entry,
-        Ok(GovernanceEntry::Match { .. }
-            | GovernanceEntry::Damage { .. }
-            | GovernanceEntry::StageProtocol(_))
-    )
+    !GovernanceEntry::decode(request.get_payload()).is_ok_and(|it| it.is_validator_entry())
 }
 
 pub(crate) fn build_stub(channel: Channel) -> GovernanceClient<Channel> {

@@ -536,6 +536,7 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
         RefusalReason::NoQuorum => RefusalCause::NoQuorum,
         RefusalReason::Overloaded => RefusalCause::Overloaded,
         RefusalReason::PredecessorMissing => RefusalCause::PredecessorMissing,
+        RefusalReason::QuotaExhausted => RefusalCause::QuotaExhausted,
         RefusalReason::Timeout => RefusalCause::Timeout,
     }
 }

@@ -91,6 +91,7 @@ pub enum RefusalCause {
     NoQuorum,
     Overloaded,
     PredecessorMissing,
+    QuotaExhausted,
     Timeout,
 }
 
@@ -106,7 +107,7 @@ pub struct StatusReport {
 impl RefusalCause {
     /// Returns whether another validator may do better. Only such a refusal names alternatives.
     pub fn is_failure(self) -> bool {
-        !matches!(self, Self::Overloaded | Self::PredecessorMissing)
+        !matches!(self, Self::Overloaded | Self::PredecessorMissing | Self::QuotaExhausted)
     }
 
     /// Returns the `retry_after` that a validator sends with this cause.
@@ -114,7 +115,7 @@ impl RefusalCause {
         Duration::from_millis(match self {
             Self::PredecessorMissing => 100,
             Self::Overloaded => 1000,
-            Self::NotReady | Self::NoQuorum | Self::Timeout => 2000,
+            Self::NotReady | Self::NoQuorum | Self::QuotaExhausted | Self::Timeout => 2000,
         })
     }
 }

@@ -44,6 +44,8 @@ pub enum SkipReason {
     Governance(GovernanceError),
     /// It is a governance entry beyond its signer's limit for one block.
     GovernanceLimit,
+    /// Its member's quota is exhausted (R7).
+    QuotaExhausted,
 }
 
 /// What a block adds to the Merkle tree.

@@ -113,11 +113,27 @@ impl Header {
 impl BlockInputs {
     /// Computes the value of [`Header::inputs_digest`].
     pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("kiravale/block-inputs/v2", self)
+    }
+
+    /// Computes that value for a block of a release before 0.4.0.
+    pub fn compute_earlier_digest(&self) -> Digest {
         Digest::hash_value("kiravale/block-inputs/v1", self)
+    }
+
+    /// Returns whether these are the inputs of `header`.
+    pub fn matches_header(&self, header: &Header) -> bool {
+        self.compute_digest() == header.inputs_digest
+            || self.compute_earlier_digest() == header.inputs_digest
     }
 }
 
 impl Block {
+    /// Returns whether release 0.4.0 or later chose the entries, so that quotas pay for them (R7).
+    pub fn has_quotas(&self) -> bool {
+        self.inputs.compute_digest() == self.header.inputs_digest
+    }
+
     /// Returns whether the inputs are those that the header names, with indexes in range and tips
     /// in order.
     pub fn is_well_formed(&self, committee: &Committee) -> bool {
@@ -125,7 +141,7 @@ impl Block {
         let mut validators = tips.iter().map(|tip| tip.owner).chain(*failed_leader);
         validators.all(|validator| committee.contains(validator))
             && tips.is_sorted_by(|first, second| first.owner < second.owner)
-            && self.inputs.compute_digest() == self.header.inputs_digest
+            && self.inputs.matches_header(&self.header)
     }
 }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::decode;
 use crate::evidence::Evidence;
 use crate::governance::{EntryLocation, PROTOCOL_VERSION, SetChange};
+use crate::quota::StorageUsage;
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
     EntryKind, Epoch, Handover, Header, Height, Position, PublicKey, Registry, ReplicaConviction,
@@ -60,6 +61,8 @@ pub struct ChainState {
     /// Whether the block is a seal that changes the validator set. Indexes are still those of the
     /// outgoing set, and no block follows before [`ChainState::enter_next_set`].
     pub is_set_retired: bool,
+    /// What the members have stored (R7). The block builder updates it, and not [`ChainState::apply_block`].
+    pub storage_usage: StorageUsage,
 }
 
 /// The protocol of an epoch.
@@ -146,6 +149,7 @@ impl ChainState {
             replica_convictions: Arc::default(),
             registry: committee.get_genesis_registry().clone(),
             is_set_retired: false,
+            storage_usage: StorageUsage::default(),
         }
     }
 
@@ -169,6 +173,7 @@ impl ChainState {
             replica_convictions: Arc::default(),
             registry: Arc::new(Registry::deserialize_format_3(reader)?),
             is_set_retired: BorshDeserialize::deserialize_reader(reader)?,
+            storage_usage: StorageUsage::default(),
         })
     }
 

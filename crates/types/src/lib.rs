@@ -26,6 +26,7 @@ pub mod limits;
 pub mod merkle;
 mod portable_batch;
 mod position_range;
+pub mod quota;
 mod read_barrier;
 pub mod receipt;
 mod request;

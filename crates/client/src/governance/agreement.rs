@@ -73,6 +73,7 @@ mod tests {
         };
         RegistryView {
             protocol: Default::default(),
+            quotas: Default::default(),
             entry_count: 1,
             set_number: 0,
             approval_quorum: 3,

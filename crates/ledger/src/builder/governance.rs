@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use bytes::Bytes;
 use kiravale_types::governance::{EntryLocation, GovernanceError, RegistryIndex, RuleVersion};
+use kiravale_types::quota::{BucketId, QuotaMeter};
 use kiravale_types::{Position, PublicKey, Registry, Request, Role};
 
 use crate::SkipReason;
@@ -51,6 +52,25 @@ impl RoleCache {
     pub fn refresh_roles(&mut self, registry: &Arc<Registry>) {
         if !self.registry.shares_roles(registry) {
             *self = Self::new(registry);
+        }
+    }
+
+    /// Charges the `entries` of a certified block, after which the registry is `registry`.
+    pub fn charge_entries(
+        &self,
+        entries: &[Request],
+        registry: &Registry,
+        quotas: &mut QuotaMeter,
+    ) {
+        let keys: Vec<_> = entries.iter().map(Request::get_client).collect();
+        for (entry, number) in entries.iter().zip(self.find_numbers(keys.iter())) {
+            let member = match number {
+                Some(number) => self.table.get_value(number).member,
+                None => registry.find_client_member(&entry.get_client()),
+            };
+            if let Some(id) = BucketId::find_bucket(entry, member, registry) {
+                quotas.charge_entry(id, entry);
+            }
         }
     }
 

@@ -16,6 +16,7 @@ use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
 use kiravale_types::governance::{EntryLocation, RuleVersion};
 use kiravale_types::merkle::Frontier;
+use kiravale_types::quota::QuotaMeter;
 use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
 use pending::PendingIndex;
 pub use request_index::{IdEntries, IdQuery, MemoryIndex, RequestIndex};
@@ -148,6 +149,7 @@ impl BlockBuilder {
                 rules,
             ),
             roles: &self.roles,
+            quotas: QuotaMeter::new(&parent, timestamp),
             evidence: EvidenceFilter::new(committee, &parent, draft.epoch, rules),
             index,
             pending: &mut self.pending,
@@ -162,21 +164,28 @@ impl BlockBuilder {
             return Ok(None);
         }
 
-        let Selection { entries, skipped, streams, .. } = selection;
+        let Selection { entries, skipped, streams, quotas, .. } = selection;
         let tree = TreeExtension::compute(frontier, height, draft.timestamp, &entries);
         let header = Header {
             height,
             parent: draft.parent,
             epoch: draft.epoch,
             timestamp: draft.timestamp,
-            inputs_digest: draft.inputs.compute_digest(),
+            inputs_digest: match rules {
+                RuleVersion::Current => draft.inputs.compute_digest(),
+                _ => draft.inputs.compute_earlier_digest(),
+            },
             entry_count: tree.frontier.get_leaf_count(),
             tree_root: tree.frontier.compute_root(),
             validator_set_hash: committee.get_hash(),
         };
         let block = Block { header, inputs: draft.inputs.clone() };
-        let state = parent.apply_block(&self.committee, &block, &entries).map(Arc::new);
-        Ok(state.map(|state| {
+        let state = parent.apply_block(&self.committee, &block, &entries);
+        Ok(state.map(|mut state| {
+            if rules == RuleVersion::Current {
+                state.storage_usage = quotas.compute_usage();
+            }
+            let state = Arc::new(state);
             let block = Arc::new(LedgerBlock { block, hash: state.head, entries, skipped, tree });
             (BuiltBlock { block, state }, streams.changes)
         }))
@@ -233,10 +242,16 @@ impl BlockBuilder {
         let header = block.get_header();
         let is_child = header.parent == self.head.head
             && block.get_first_position().0 == self.head.header.entry_count;
-        let state = is_child
+        let mut state = is_child
             .then(|| self.head.apply_block(&self.committee, &block.block, &block.entries))
             .flatten()
             .ok_or(UnknownBlock { height: header.height, hash: block.hash })?;
+        if block.block.has_quotas() {
+            let mut quotas = QuotaMeter::new(&self.head, header.timestamp);
+            self.roles.refresh_roles(&self.head.registry);
+            self.roles.charge_entries(&block.entries, &state.registry, &mut quotas);
+            state.storage_usage = quotas.compute_usage();
+        }
         let block = self.built.get(&block.hash).map_or(block, |built| built.block.clone());
         self.set_head(Arc::new(state), block.tree.frontier.clone());
         Ok(block)

@@ -98,7 +98,7 @@ impl HashedBlock {
 
     pub fn new(block: Block, entries: Vec<Request>) -> Result<Self, BlockDefect> {
         let header = &block.header;
-        if block.inputs.compute_digest() != header.inputs_digest {
+        if !block.inputs.matches_header(header) {
             return Err(BlockDefect::new(0, "inputs do not match inputs_digest"));
         }
         if let Some(index) = Request::find_payload_mismatch(&entries) {

@@ -118,9 +118,7 @@ impl RangeHeader {
         let (mut parent, mut heads) = (&self.parent, self.heads.iter().peekable());
         let mut is_certified = false;
         for Block { header, inputs } in &self.blocks {
-            if header.parent != parent.compute_hash()
-                || inputs.compute_digest() != header.inputs_digest
-            {
+            if header.parent != parent.compute_hash() || !inputs.matches_header(header) {
                 return Err(report_defect(parent, "block does not extend the previous block"));
             }
             let head = heads.next_if(|head| head.header == *header);

@@ -146,7 +146,12 @@ fn commit_voted_block(test: &mut TestLedger, requests: &[Request], entries: &[Re
     }
     tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, entries));
     let entry_count = test.ledger.get_chain_state().header.entry_count + entries.len() as u64;
-    let voted = Header { entry_count, tree_root: tree.compute_root(), ..current };
+    let voted = Header {
+        entry_count,
+        tree_root: tree.compute_root(),
+        inputs_digest: draft.inputs.compute_earlier_digest(),
+        ..current
+    };
     commit_draft(test, &BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft });
     assert_eq!(test.ledger.get_chain_state().header, voted);
 }
@@ -199,7 +204,12 @@ fn a_voted_block_of_protocol_2_takes_a_link_for_a_label() {
     assert_eq!(current.entry_count, 0);
     let mut tree = Frontier::default();
     tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, &entries));
-    let voted = Header { entry_count: 1, tree_root: tree.compute_root(), ..current };
+    let voted = Header {
+        entry_count: 1,
+        tree_root: tree.compute_root(),
+        inputs_digest: draft.inputs.compute_earlier_digest(),
+        ..current
+    };
     let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
     assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
 }

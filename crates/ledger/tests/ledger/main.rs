@@ -13,6 +13,7 @@ mod links;
 mod long_certificates;
 mod manifest;
 mod member_ids;
+mod quotas;
 mod recovery;
 mod repair;
 mod replaced_directories;

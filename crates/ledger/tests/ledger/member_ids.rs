@@ -115,8 +115,12 @@ fn a_voted_block_of_protocol_2_is_rebuilt_with_its_governance_rules() {
 
     let mut tree = Frontier::default();
     tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, &entries));
-    let voted = Header { tree_root: tree.compute_root(), ..current };
-    assert_ne!(voted, current);
+    let voted = Header {
+        tree_root: tree.compute_root(),
+        inputs_digest: draft.inputs.compute_earlier_digest(),
+        ..current
+    };
+    assert_ne!(voted.tree_root, current.tree_root);
     let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
     assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
 }
@@ -136,8 +140,12 @@ fn a_voted_block_that_skips_a_label_or_a_damage_record_is_rebuilt() {
         let draft = build_draft(&test.ledger.get_chain_state(), &[request]);
         let current = test.ledger.build(&draft).unwrap().unwrap().header;
         assert_eq!(current.entry_count, 1);
-        let voted =
-            Header { entry_count: 0, tree_root: Frontier::default().compute_root(), ..current };
+        let voted = Header {
+            entry_count: 0,
+            tree_root: Frontier::default().compute_root(),
+            inputs_digest: draft.inputs.compute_earlier_digest(),
+            ..current
+        };
         let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
         assert_eq!(test.ledger.build(&draft).unwrap().unwrap().header, voted);
     }
@@ -158,7 +166,12 @@ fn a_voted_block_with_one_id_under_many_keys_is_rebuilt_and_answers_each_key() {
     let mut tree = Frontier::default();
     tree.append_leaves(Entry::hash_leaves(current.height, current.timestamp, &requests));
     let (entry_count, tree_root) = (tree.get_leaf_count(), tree.compute_root());
-    let voted = Header { entry_count, tree_root, ..current };
+    let voted = Header {
+        entry_count,
+        tree_root,
+        inputs_digest: draft.inputs.compute_earlier_digest(),
+        ..current
+    };
     let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
     let state = test.ledger.build(&draft).unwrap().unwrap();
     assert_eq!(state.header, voted);

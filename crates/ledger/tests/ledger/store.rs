@@ -171,7 +171,7 @@ fn segments_do_not_depend_on_commit_grouping_and_keep_their_format() {
     assert_eq!(stream.len() as u64, ledger.get_reader().get_byte_count());
     assert_eq!(
         Digest::hash_bytes(&stream).to_string(),
-        "744f0a961125eb6a0170e0529fafd8dcff03ebda528d3bf44ff372257007e50d"
+        "45530de693ca6c2aadce9708c719e21720236f647d6908de3a36b483ad92c9cb"
     );
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_flow::{Source, find_failure};
+use kiravale_types::quota::{BucketId, QuotaMeter};
 use kiravale_types::{
     CertifiedHead, EntryKind, Position, PublicKey, Request, RequestError, RequestKey, Role,
 };
@@ -146,9 +147,22 @@ impl Handlers {
         let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) =
                 (results.into_iter(), Vec::with_capacity(admitted.len()));
+            let state = handlers.context.ledger.get_chain_state();
+            let mut quotas = QuotaMeter::new(&state, handlers.context.clock.read_block_time());
+            let has_exhausted_bucket = quotas.has_exhausted_bucket();
+            let mut is_quota_exhausted = |request: &Request| {
+                let find_member = || state.registry.find_client_member(&request.get_client());
+                has_exhausted_bucket
+                    && BucketId::find_bucket(request, find_member(), &state.registry)
+                        .is_some_and(|id| quotas.is_exhausted(id))
+            };
             for ((request, ticket), is_copy) in admitted.into_iter().zip(copy_flags) {
                 match if is_copy { Ok(()) } else { results.next().expect("one per request") } {
-                    Ok(()) => requests.extend(handlers.register_request(request, ticket)),
+                    Ok(()) => requests.extend(handlers.register_request(
+                        request,
+                        ticket,
+                        &mut is_quota_exhausted,
+                    )),
                     Err(error) => {
                         ticket.send_decision(Decision::Rejected(Rejection::Invalid(error)))
                     }
@@ -235,7 +249,12 @@ impl Handlers {
     /// of a concurrent commit finds it. Expiry, `trade_id` and the hint are checked last: a recorded
     /// request stays so (R2).
     /// It returns the request if that must enter the lane.
-    fn register_request(&self, request: Request, ticket: Ticket) -> Option<Request> {
+    fn register_request(
+        &self,
+        request: Request,
+        ticket: Ticket,
+        is_quota_exhausted: impl FnOnce(&Request) -> bool,
+    ) -> Option<Request> {
         if !self.pending.insert_request(request.clone(), ticket) {
             return None;
         }
@@ -251,6 +270,9 @@ impl Handlers {
                     .and(request.check_hint()) =>
             {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Invalid(error)));
+            }
+            Ok(false) if is_quota_exhausted(&request) => {
+                self.pending.resolve_copy(&request, Decision::Refused(RefusalCause::QuotaExhausted))
             }
             Ok(false) => return Some(request),
             Err(error) => {

@@ -92,6 +92,7 @@ impl PendingTable {
                         Decision::Rejected(Rejection::Governance(error))
                     }
                     SkipReason::GovernanceLimit => Decision::Refused(RefusalCause::Overloaded),
+                    SkipReason::QuotaExhausted => Decision::Refused(RefusalCause::QuotaExhausted),
                     SkipReason::Expired => Decision::Rejected(Rejection::Expired),
                     SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
                 };

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::DamageRecord;
 use crate::encoding::{decode, encode};
 use crate::limits::MAX_ADDRESS_BYTES;
+use crate::quota::Quota;
 use crate::{DecodeError, Digest, Height, PublicKey, SecretKey, Signable, Signature, VrfPublicKey};
 
 const VERSION: u8 = 1;
@@ -113,6 +114,11 @@ pub enum GovernanceAction {
     ActivateProtocol {
         protocol: u16,
     },
+    /// Without a member it sets the default.
+    SetQuota {
+        member: Option<String>,
+        quota: Quota,
+    },
 }
 
 /// A key with its holder's consent to its registration by one member. Without that proof, a member
@@ -165,6 +171,11 @@ impl GovernanceEntry {
     /// Returns the payload: a version byte and the canonical encoding.
     pub fn encode(&self) -> Vec<u8> {
         encode(&(VERSION, self))
+    }
+
+    /// Returns whether a validator key signs it, and not a governance key.
+    pub fn is_validator_entry(&self) -> bool {
+        matches!(self, Self::Match { .. } | Self::Damage { .. } | Self::StageProtocol(_))
     }
 
     /// Decodes a payload.

@@ -47,6 +47,7 @@ impl GovernanceAction {
             | Self::SuspendValidator { member }
             | Self::ReinstateValidator { member }
             | Self::RotateValidatorKey { member, .. } => Some(Subject::Member(member)),
+            Self::SetQuota { member, .. } => member.as_deref().map(Subject::Member),
             Self::RemoveAuditor { auditor }
             | Self::SuspendAuditor { auditor }
             | Self::ReinstateAuditor { auditor } => Some(Subject::Auditor(auditor)),

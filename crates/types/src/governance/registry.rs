@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::member_proof::ProofIndex;
 use super::{DamageSummary, Proposal, ProtocolState, SetMember, ValidatorKeys};
 use crate::limits::MAX_VALIDATOR_COUNT;
+use crate::quota::QuotaSettings;
 use crate::{
     Genesis, Height, Position, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet,
 };
@@ -34,6 +35,7 @@ pub struct Registry {
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
     pub(super) protocol: ProtocolState,
+    pub(super) quotas: QuotaSettings,
 }
 
 /// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
@@ -171,6 +173,7 @@ impl Registry {
             obsolete_positions: BTreeSet::new(),
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
+            quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
         }
     }
@@ -187,6 +190,7 @@ impl Registry {
             obsolete_positions: BorshDeserialize::deserialize_reader(reader)?,
             proof_index: BorshDeserialize::deserialize_reader(reader)?,
             damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
+            quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
         };
         // No rule reads the last field of that format.
@@ -202,6 +206,11 @@ impl Registry {
     /// Returns every member that the ledger has ever had, in order of admission.
     pub fn get_members(&self) -> &[MemberRecord] {
         &self.members
+    }
+
+    /// Returns the members' quotas for records.
+    pub fn get_quotas(&self) -> &QuotaSettings {
+        &self.quotas
     }
 
     /// Returns the auditors.
@@ -226,8 +235,15 @@ impl Registry {
 
     /// Returns the member of `key` if that is or was a client key. It never changes.
     pub fn find_client_member(&self, key: &PublicKey) -> Option<RegistryIndex> {
-        let number = self.keys.get(key).filter(|record| record.is_client())?.get_member()?;
-        let name = &self.members[number as usize].validator.name;
+        self.keys
+            .get(key)
+            .filter(|record| record.is_client())
+            .and_then(|_| self.find_member_index(key))
+    }
+
+    /// Returns the member that holds or held `key`.
+    pub(crate) fn find_member_index(&self, key: &PublicKey) -> Option<RegistryIndex> {
+        let name = self.find_member_name(key)?;
         Some(RegistryIndex(self.members.iter().position(|it| it.validator.name == *name)? as u32))
     }
 

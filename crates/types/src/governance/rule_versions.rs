@@ -41,7 +41,9 @@ impl Registry {
             }
             Ok(
                 GovernanceEntry::StageProtocol(_)
-                | GovernanceEntry::Propose(GovernanceAction::ActivateProtocol { .. }),
+                | GovernanceEntry::Propose(
+                    GovernanceAction::ActivateProtocol { .. } | GovernanceAction::SetQuota { .. },
+                ),
             ) if rules <= RuleVersion::Third => Err(GovernanceError::Malformed),
             Ok(GovernanceEntry::Propose(action)) if !is_current => {
                 self.check_earlier_rules(&action, location)

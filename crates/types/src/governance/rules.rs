@@ -301,6 +301,9 @@ impl Registry {
                 self.check_new_key(public_key)
             }
             Action::ActivateProtocol { protocol } => self.protocol.check_approval(*protocol),
+            Action::SetQuota { member, .. } => {
+                member.iter().try_for_each(|name| self.find_active_member(name).map(drop))
+            }
             Action::RemoveAuditor { auditor } => self.find_auditor(auditor).map(drop),
             Action::SuspendAuditor { auditor } => {
                 require(!self.find_auditor(auditor)?.is_suspended, Error::AlreadySuspended)
@@ -384,6 +387,7 @@ impl Registry {
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
             Action::ActivateProtocol { protocol } => self.protocol.approve_protocol(protocol),
+            Action::SetQuota { member, quota } => self.quotas.set_quota(member, quota),
         }
     }
 

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::{AuditorRecord, MemberRecord, MemberStatus, Proposal, ProtocolState};
+use crate::quota::QuotaSettings;
 use crate::{ChainState, PublicKey, Role, Timestamp};
 
 /// One validator's report of its registry. No header covers it, so it is not proven.
@@ -27,6 +28,8 @@ pub struct RegistryView {
     pub clients: Vec<PublicKey>,
     /// The validator protocol, and the progress of an upgrade.
     pub protocol: ProtocolState,
+    /// The storage quotas.
+    pub quotas: QuotaSettings,
 }
 
 impl RegistryView {
@@ -50,6 +53,7 @@ impl RegistryView {
             auditors: registry.get_auditors().to_vec(),
             proposals: registry.report_proposals(now),
             protocol: registry.get_protocol_state().clone(),
+            quotas: registry.get_quotas().clone(),
         }
     }
 

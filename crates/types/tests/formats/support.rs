@@ -75,7 +75,7 @@ pub fn build_certificate() -> CommitCertificate {
         height,
         parent: genesis.compute_hash(),
         timestamp,
-        inputs_digest: inputs.compute_digest(),
+        inputs_digest: inputs.compute_earlier_digest(),
         entry_count: leaves.len() as u64,
         tree_root: compute_reference_root(&leaves),
         ..genesis

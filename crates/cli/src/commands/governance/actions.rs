@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
 use kiravale_types::key_file::read_key_file;
+use kiravale_types::quota::Quota;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Addresses, Digest, PublicKey, SecretKey, Signature, VrfPublicKey};
 
@@ -76,6 +77,18 @@ pub enum QuorumAction {
     SuspendAuditor { auditor: String },
     /// End an auditor's suspension
     ReinstateAuditor { auditor: String },
+    /// Limit the bytes that each member, or one, may record
+    SetQuota {
+        /// The member [default: each that has no quota of its own]
+        #[arg(long, value_name = "NAME")]
+        member: Option<String>,
+        /// What the member may record at once, in megabytes. 0 refuses all of its records
+        #[arg(long, value_name = "MB")]
+        capacity_mb: u32,
+        /// What it regains each day, in megabytes
+        #[arg(long, value_name = "MB")]
+        refill_mb_per_day: u32,
+    },
     /// Change to a later validator protocol, once every validator has staged it
     ActivateProtocol {
         /// What `kiravale upgrade stage` printed. The active protocol cancels an approved change
@@ -172,6 +185,11 @@ impl QuorumAction {
             Self::RemoveAuditor { auditor } => Action::RemoveAuditor { auditor },
             Self::SuspendAuditor { auditor } => Action::SuspendAuditor { auditor },
             Self::ReinstateAuditor { auditor } => Action::ReinstateAuditor { auditor },
+            Self::SetQuota { member, capacity_mb, refill_mb_per_day } => {
+                let [capacity_bytes, refill_bytes_per_day] =
+                    [capacity_mb, refill_mb_per_day].map(|size_mb| u64::from(size_mb) * 1_000_000);
+                Action::SetQuota { member, quota: Quota { capacity_bytes, refill_bytes_per_day } }
+            }
             Self::ActivateProtocol { protocol } => Action::ActivateProtocol { protocol },
         })
     }

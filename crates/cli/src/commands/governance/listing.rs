@@ -32,6 +32,10 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
         lines.push(format!("{index:>3}  {}: {}", escape_text(name), describe_status(member)));
         lines.push(format_field("public_key", member.validator.keys.public_key));
         lines.push(format_field("governance_key", member.governance_key));
+        let quota = view.quotas.get_quota(name);
+        let [capacity_mb, refill_mb] =
+            [quota.capacity_bytes, quota.refill_bytes_per_day].map(|it| it as f64 / 1e6);
+        lines.push(format_field("quota", format!("{capacity_mb} MB, and {refill_mb} MB a day")));
         if let Some(known) = committee.get_validators().iter().find(|known| known.name == *name) {
             lines.push(format_field("peer_address", &known.validator.peer_address));
             lines.push(format_field("api_address", &known.validator.api_address));

@@ -179,6 +179,7 @@ pub(in crate::api) fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
         RefusalCause::NoQuorum => v1::RefusalReason::NoQuorum,
         RefusalCause::Overloaded => v1::RefusalReason::Overloaded,
         RefusalCause::PredecessorMissing => v1::RefusalReason::PredecessorMissing,
+        RefusalCause::QuotaExhausted => v1::RefusalReason::QuotaExhausted,
         RefusalCause::Timeout => v1::RefusalReason::Timeout,
     }
 }

@@ -1,0 +1,21 @@
+# Upgrades: stage a binary, and execute it at a seal
+
+**Problem.** Each release so far needed all 31 operators to stop at once. A binary that speaks two protocols would double the code that needs a safety argument.
+
+**Decision.** The registry records stagings and the approval (G7). The activating seal is an ordinary set change. After it the old binary is a follower,
+because `ChainState::apply_block` refuses every block of a later protocol, and one task executes the staged binary. So a voter at the seal, a validator that
+missed it, a replica and a restart after a power loss share one path.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Can a staging be withdrawn once all have staged? | No: the activation is latched | Evaluating it per block. A liar could then make the set change due and not due in turn, and a block could contradict its own seal |
+| A candidate whose Match arrives meanwhile | It waits for the next set | It would join without the binary, as one more fault |
+| How an old binary finds the new one | The links `staged-binary` and `active-binary` | A field of the ledger or of `config.toml`: the old binary may no longer read those |
+| Is the staged file still usable? | It is executed every 2 s, and withdrawn if that fails | A stored digest, which misses a deleted library, and forbids a corrected build at that path |
+| Who may name the binary? | It must be outside the data directory, and not writable by all users | A MAC: the old binary would need the storage secret in a future format |
+
+**Test.** `KIRAVALE_NEXT_PROTOCOL` builds the same source with the next number. `system_tests/test_upgrade.py` (model-made) activates that on seven validators:
+with two that lie about their staging and vanish, two that miss the seal, and a power loss on all at each step. It cannot test a migration, because none exists yet.
+
+**For the next protocol.** Its binary must not migrate files before the ledger has activated it, if an operator starts it early. A ledger that it founds must start
+with its protocol, and not with `INITIAL_PROTOCOL`. It must keep `upgrade protocol`, `upgrade prepare`, the arguments of `run`, and the frozen frames.
