@@ -13,7 +13,11 @@ VECTORS = Path(__file__).parents[3] / "test-vectors"
 GENESIS = parse_genesis(json.loads((VECTORS / "genesis.json").read_text()))
 SET_HISTORY = parse_set_history(GENESIS, json.loads((VECTORS / "validator-sets.json").read_text()))
 # libsodium refuses the edge cases of ZIP-215, and a history is not checked for JSON syntax.
-EXCLUDED_PREFIXES: tuple[str, ...] = ("valid/signature-with-", "invalid/unknown-field", "invalid/position-as-")
+EXCLUDED_PREFIXES: tuple[str, ...] = (
+    "valid/signature-with-",
+    "invalid/unknown-field",
+    "invalid/position-as-",
+)
 # No checked history has a stream update.
 EXCLUDED_PREFIXES += ("valid/stream-", "invalid/stream-")
 
