@@ -146,6 +146,8 @@ def test_activation_waits_for_every_validator_and_survives_restarts(cluster: Clu
         assert cluster.processes[0].wait(TIMEOUT_S) == 0
         cluster.start_validators([0])
         cluster.wait_for_upgrade([0])
+    cluster.run_command("kiravale", "backup", cluster.get_directory_option(1), "--output=backup")
+    cluster.run_command(str(NEXT_EXECUTABLE), "audit", "verify", "backup")
     position = cluster.submit_record("LC-after", "x")["entry"]["position"]
     read = f"kiravale get --position {position} --replica {address} --replica-key {public_key}"
     wait_until(lambda: "LC-after" in cluster.run_script(f"{read} || true"))

@@ -27,7 +27,9 @@ pub use operator::backup::{
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
 pub use operator::reconstruction::reconstruct_vote_log;
 pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
-pub use operator::upgrade::{prepare_upgrade, stage_binary, withdraw_binary};
+pub use operator::upgrade::{
+    execute_activated_binary, prepare_upgrade, stage_binary, withdraw_binary,
+};
 pub use storage::data_directory::{DataDirectory, KeyPlacement, init_data_directory};
 pub use storage::directory_lock::DirectoryLock;
 pub use storage::next_binary::NextBinary;

@@ -55,6 +55,7 @@ pub struct RestoreArguments {
 }
 
 pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
+    kiravale_node::execute_activated_binary(&arguments.data_directory)?;
     let create_handler = || create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
     let BackupReport { header, warnings } = create_backup(
         &arguments.data_directory,

@@ -50,6 +50,17 @@ pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
     Ok(check_format(&data_directory.join(DataDirectory::LEDGER_DIRECTORY))?)
 }
 
+/// Lets the activated binary of `data_directory` run this command, if this binary is too old for its ledger.
+pub fn execute_activated_binary(data_directory: &Path) -> Result<()> {
+    // Another user, such as root, must not execute a file that the validator's user has chosen.
+    if check_owner(data_directory, data_directory).is_err() {
+        return Ok(());
+    }
+    // Without a usable link, the command itself reports a ledger that it cannot read.
+    let binary = NextBinary::find_activated(data_directory).unwrap_or_default();
+    binary.map_or(Ok(()), |binary| binary.replace_process())
+}
+
 fn check_directory(path: &Path) -> Result<()> {
     check_owner(path, &path.join(DataDirectory::VERSION_FILE))?;
     DataDirectory::read_unlocked(path).map(drop)

@@ -4,12 +4,14 @@
 //! activation renames [`STAGED_LINK`] to [`ACTIVE_LINK`], which an earlier binary follows at its start.
 
 use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{Disk, FileSystem};
+use kiravale_types::governance::PROTOCOL_VERSION;
 
 pub(crate) const STAGED_LINK: &str = "staged-binary";
 pub(crate) const ACTIVE_LINK: &str = "active-binary";
@@ -46,6 +48,18 @@ impl NextBinary {
             format!("{path:?} is no working kiravale binary of release 0.4.0 or later")
         })?;
         Ok(Self { path, protocol })
+    }
+
+    /// Returns the activated binary of `data_directory`, if its protocol is later than this binary's.
+    pub(crate) fn find_activated(data_directory: &Path) -> Result<Option<Self>> {
+        Ok(Self::probe_link(data_directory, ACTIVE_LINK)?
+            .filter(|it| it.protocol > PROTOCOL_VERSION))
+    }
+
+    /// Replaces this process by the binary, with the same id and arguments. It returns only on failure.
+    pub(crate) fn replace_process(&self) -> Result<()> {
+        let error = Command::new(&self.path).args(std::env::args_os().skip(1)).exec();
+        Err(error).with_context(|| format!("cannot execute {:?}", self.path))
     }
 
     /// Returns the binary that the link `name` of `data_directory` names, if that link exists.

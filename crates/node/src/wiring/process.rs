@@ -1,14 +1,12 @@
 //! Runs a validator as the whole process: signals, limits, standard input, panics and the next binary.
 
 use std::backtrace::Backtrace;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::{Context, Result};
-use kiravale_types::governance::PROTOCOL_VERSION;
 use rustix::process::DumpableBehavior;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
@@ -17,7 +15,7 @@ use tracing::Level;
 use crate::Node;
 use crate::common::logging::{close_log, start_log};
 use crate::common::process_limits::raise_open_file_limit;
-use crate::storage::next_binary::{ACTIVE_LINK, NextBinary, activate_staged_link};
+use crate::storage::next_binary::{NextBinary, activate_staged_link};
 
 /// A stop that takes longer has a hung thread. Ending without it is as safe as a crash.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -78,8 +76,8 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
         activation_handle.close();
     });
     // An unusable link matters only if this binary is too old, which the ledger then shows.
-    match NextBinary::probe_link(data_directory, ACTIVE_LINK) {
-        Ok(Some(binary)) if binary.protocol > PROTOCOL_VERSION => {
+    match NextBinary::find_activated(data_directory) {
+        Ok(Some(binary)) => {
             return execute_binary(&binary, &mut signals);
         }
         Ok(_) => {}
@@ -131,14 +129,16 @@ fn wait_for_stop(stop: impl FnOnce() + Send + 'static) -> Result<()> {
 }
 
 /// Replaces this process by `binary`, with the same id and arguments, unless a stop signal is pending.
-fn execute_binary(NextBinary { path, protocol }: &NextBinary, signals: &mut Signals) -> Result<()> {
+fn execute_binary(
+    binary @ NextBinary { path, protocol }: &NextBinary,
+    signals: &mut Signals,
+) -> Result<()> {
     tracing::info!(protocol, ?path, "executing the activated binary");
     close_log();
     if signals.pending().any(|signal| matches!(signal, SIGTERM | SIGINT)) {
         return Ok(());
     }
-    let error = process::Command::new(path).args(std::env::args_os().skip(1)).exec();
-    Err(error).with_context(|| format!("cannot execute {path:?}"))
+    binary.replace_process()
 }
 
 /// Keeps the keys in this process out of core dumps. `RLIMIT_CORE` does not: the kernel ignores it
