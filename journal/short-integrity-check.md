@@ -35,6 +35,18 @@ A pass takes 20 hours, which leaves four for stops and growth. A pass holds no r
 
 The overflow files of certificates, which exist above 64 validators, are compared only across a stop. An edit of one in a running validator waits for the scrub.
 
+## Measurements
+
+One run each of commit 187a920, on an idle machine with 32 cores and one virtual disk.
+
+| Run | Result | Consequence |
+|---|---|---|
+| `tools/ledger_size_benchmark.py 100` | The whole check took 50 s. The short one took 3.5 s where its 4 GiB were mostly index runs, and 9.5 s where they were segments | The sample alone used up the target of 10 s, and is 0.2% of a ten-year ledger. It is now 1 GiB, which was not measured again |
+| `old_ledger.toml`, all four validators on that disk | A whole check took 64 s, so the one after the crash was still running at the rotation, 40 s later. The new set would then have read everything again. A time limit ended the run before its report | One abort now costs one whole read. A flag, a Rejoin or own damage still repeat it in the new set. The return after that rotation still waits for the crash's read |
+
+The first run's backup failed, probably because two copies of 42 GB exceeded the 78 GB of free space. Only the end of its output was kept, so its other figures are lost.
+That commit's script also took the epoch that a set change skips for a return to optimistic mode, so its 0.4 s after a rotation were wrong.
+
 ## K122
 
 A read that hung in the kernel stopped the scrub while `/healthz` passed. File operations were already timed for recovery, so the probe now takes

@@ -49,3 +49,10 @@ Three alternated pairs. The machine was most overloaded during the first run wit
 The cost is about 30 more fsyncs a second at peak. The two parts were not measured separately, and the runs were too short for a merge.
 End-to-end latency varied too much with the machine's load to show the gain. A rotation of the vote log still takes 6 to 14 ms at the median on
 the log's own thread, once in 2.3 s.
+
+## K236a: a slow disk
+
+With 200 ms per fsync, one for each MiB of the tables and the run made a checkpoint slower than the peak load, so commits waited in memory.
+Those files now use `sync_file_range`, which waits only for the previous MiB and flushes no device cache, and one fsync at their end. That is the crate's
+one `unsafe` system call. An interval that grows with the fsync's duration would also grow with its own bytes. Segments keep `fdatasync`, because nothing waits for theirs.
+`checkpoints_on_a_slow_disk_sustain_the_peak_load` counts the calls. The memory in `slow_validator.toml` and the vote log's tail were not measured again.

@@ -141,6 +141,13 @@ groups:
         annotations:
           summary: The 99th percentile of the vote log's fsync time is above 100 ms.
           runbook: capacity.md
+      - alert: KiravaleDiskFullSoon
+        expr: kiravale_disk_full_days < 60
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: At the growth of the last 30 days, the ledger fills its disk within 60 days.
+          runbook: capacity.md#disk-space
       - alert: KiravaleDiskFilling
         expr: kiravale_disk_available_bytes / kiravale_disk_size_bytes < 0.15
         for: 5m

@@ -118,3 +118,16 @@ tests:
               runbook: runbooks.md#a-lost-disk
           - exp_labels: { severity: critical, instance: hung }
             exp_annotations: *recovering
+  - name: a disk that fills within 60 days raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'kiravale_disk_full_days{instance="small"}', values: "59x20" }
+      - { series: 'kiravale_disk_full_days{instance="large"}', values: "61x20" }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: KiravaleDiskFullSoon
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: small }
+            exp_annotations:
+              summary: At the growth of the last 30 days, the ledger fills its disk within 60 days.
+              runbook: capacity.md#disk-space

@@ -3,6 +3,7 @@
 import itertools
 import json
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -82,6 +83,18 @@ def test_a_subscription_filters_by_kind_and_by_member_with_later_keys(
         assert list(itertools.islice(subscribe(), 2)) == expected
         with pytest.raises(ValueError, match="no member has the name"):
             next(auditor.subscribe(0, members=["Nobody"]))
+
+
+def test_a_subscription_between_two_times_ends(devnet: Devnet) -> None:
+    with devnet.open_client("client-0") as client:
+        entries = [client.submit(Record(EntryKind(1), "LC-1", b"x")).entry for _ in range(5)]
+        epoch = datetime.fromtimestamp(0, UTC)
+        times = [epoch + timedelta(milliseconds=it.timestamp) for it in entries]
+        updates = client.subscribe(0, [EntryKind(1)], (), TIMEOUT_S, since=times[1], until=times[4])
+        assert [entry for update in updates for entry in update.entries] == entries[1:4]
+        assert next(updates, None) is None
+        with pytest.raises(ValueError, match="expected a datetime with a time zone"):
+            client.subscribe(0, since=epoch.replace(tzinfo=None))
 
 
 def edit_entries(devnet: Devnet, _: Interceptor) -> None:

@@ -12,7 +12,8 @@ use kiravale_client::{
 use kiravale_types::encoding::{decode, encode, format_json, parse_json};
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::{
-    Genesis, Position, PublicKey, RequestId, RequestKey, ValidatorIndex, ValidatorSetHistory,
+    Genesis, Position, PublicKey, RequestId, RequestKey, Timestamp, ValidatorIndex,
+    ValidatorSetHistory,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use pyo3::prelude::*;
@@ -287,6 +288,8 @@ impl Client {
         kinds: &[u8],
         members: Vec<String>,
         stream_writer: Option<String>,
+        since_ms: Option<u64>,
+        until_ms: Option<u64>,
     ) -> PyResult<Subscription> {
         let kinds = kinds.iter().copied().map(decode_kind).collect::<PyResult<_>>()?;
         let (state, filter) = (self.get_state()?, SubscriptionFilter { kinds, members });
@@ -295,6 +298,7 @@ impl Client {
             state.client.clone(),
             Position(start),
             filter,
+            Timestamp(since_ms.unwrap_or(0))..Timestamp(until_ms.unwrap_or(u64::MAX)),
             stream_writer,
         ))
     }

@@ -1,6 +1,8 @@
 //! A subscription whose reader may be interrupted at any time without losing an update.
 
 use std::future::pending;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
@@ -20,11 +22,14 @@ pub struct Subscription {
     state: Weak<Mutex<State>>,
     /// It owns the state, so that closing the client drops the stream, and a forked child does not.
     owner: Call,
+    is_finished: Arc<AtomicBool>,
 }
 
 struct State {
     client: Client,
     filter: SubscriptionFilter,
+    times: Range<Timestamp>,
+    is_finished: Arc<AtomicBool>,
     stream_writer: Option<String>,
     /// `None` before the first read and after an error.
     updates: Option<BoxStream<'static, Result<SubscriptionUpdate, Error>>>,
@@ -40,6 +45,11 @@ impl Subscription {
     fn close(&self) {
         self.owner.cancel();
     }
+
+    /// Returns whether a call has failed as closed because it followed the last update.
+    fn is_finished(&self) -> bool {
+        self.is_finished.load(Ordering::SeqCst)
+    }
 }
 
 impl Subscription {
@@ -48,14 +58,18 @@ impl Subscription {
         client: Client,
         start: Position,
         filter: SubscriptionFilter,
+        times: Range<Timestamp>,
         stream_writer: Option<String>,
     ) -> Self {
+        let is_finished = Arc::<AtomicBool>::default();
         let last_update = SubscriptionUpdate { entries: Vec::new(), next_position: start };
         let outages = client.watch_outages().fuse().boxed();
         let (close_sender, close_receiver) = watch::channel(());
         let state = State {
             client,
             filter,
+            times,
+            is_finished: is_finished.clone(),
             stream_writer,
             outages,
             close_receiver,
@@ -67,6 +81,7 @@ impl Subscription {
         let state = Arc::downgrade(&owned_state);
         Self {
             state,
+            is_finished,
             owner: runtime
                 .spawn_call(pending().map(|()| drop((owned_state, close_sender))).boxed()),
         }
@@ -92,10 +107,10 @@ impl State {
     async fn fetch_update(&mut self, responder: &Responder) -> Result<(), Error> {
         let start = self.last_update.next_position;
         let updates = self.updates.get_or_insert_with(|| {
-            let (filter, times) = (self.filter.clone(), Timestamp(0)..Timestamp(u64::MAX));
+            let (filter, times) = (self.filter.clone(), self.times.clone());
             match &self.stream_writer {
                 Some(writer) => self.client.subscribe_to_streams(start, filter, times, writer),
-                None => self.client.subscribe(start, filter),
+                None => self.client.subscribe_between(start, filter, times),
             }
         });
         let result = loop {
@@ -103,7 +118,11 @@ impl State {
                 result = updates.next() => match result {
                     // A head without entries would keep `timeout_s` from expiring on an idle ledger.
                     Some(Ok(update)) if update.next_position == start => {}
-                    result => break result.unwrap_or(Err(Error::Closed)),
+                    Some(result) => break result,
+                    None => {
+                        self.is_finished.store(true, Ordering::SeqCst);
+                        break Err(Error::Closed);
+                    }
                 },
                 _ = self.close_receiver.changed() => break Err(Error::Closed),
                 Some(event) = self.outages.next() => responder.send_progress(event.to_string()),

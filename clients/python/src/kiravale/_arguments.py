@@ -2,6 +2,7 @@
 
 import operator
 from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from typing import SupportsIndex, TypeVar
 
 from kiravale.encoding import encode_utf8
@@ -65,3 +66,10 @@ def check_duration(name: str, value: object) -> float:
     if not value >= 0:
         raise ValueError(f"{name} is {value}, expected at least 0")
     return value
+
+
+def convert_time(name: str, value: object) -> int:
+    """Returns the first timestamp, in milliseconds, that is not before the `datetime` `value`."""
+    if (time := check_type(name, value, datetime)).utcoffset() is None:
+        raise ValueError(f"{name} is {time}, expected a datetime with a time zone")
+    return max(0, -((datetime.fromtimestamp(0, UTC) - time) // timedelta(milliseconds=1)))

@@ -41,6 +41,7 @@ class Call:
 
 @final
 class Subscription:
+    def is_finished(self) -> bool: ...
     def close(self) -> None: ...
 
 @final
@@ -77,7 +78,13 @@ class Client:
     def get_status(self, responder: EventRoute) -> Call: ...
     def submit_evidence(self, evidence: bytes, responder: EventRoute) -> Call: ...
     def subscribe(
-        self, start: int, kinds: bytes, members: list[str], stream_writer: str | None
+        self,
+        start: int,
+        kinds: bytes,
+        members: list[str],
+        stream_writer: str | None,
+        since_ms: int | None,
+        until_ms: int | None,
     ) -> Subscription: ...
     def receive_update(
         self, subscription: Subscription, index: int, responder: EventRoute

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Collection, Iterable
+from datetime import datetime
 from functools import partial
 from typing import Any, Final, Generic, NamedTuple, TypeVar
 from uuid import UUID
@@ -13,6 +14,7 @@ from kiravale._arguments import (
     check_public_key,
     check_text,
     check_type,
+    convert_time,
 )
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
@@ -211,12 +213,16 @@ class Session:
         kinds: Collection[EntryKind],
         members: Collection[str],
         stream_writer: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
     ) -> _native.Subscription:
         return self.native.subscribe(
             check_integer("start", start),
             bytes(map(_values.encode_kind, check_iterable("kinds", kinds))),
             [check_text("member", it) for it in check_iterable("members", members)],
             None if stream_writer is None else check_text("stream_writer", stream_writer),
+            None if since is None else convert_time("since", since),
+            None if until is None else convert_time("until", until),
         )
 
     def receive_update(

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from datetime import datetime
 from typing import Any, Self, TypeVar
 from uuid import UUID
 from weakref import WeakValueDictionary
@@ -146,14 +147,21 @@ class AsyncClient:
         members: Collection[str] = (),
         *,
         stream_writer: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
     ) -> AsyncSubscription[SubscriptionUpdate]:
-        """Yields the entries from position `start`, once and in order, without end.
+        """Yields the entries from position `start`, once and in order.
+
+        With `since` and `until`, an entry's timestamp must lie from one up to the other. The
+        iterator then ends once ledger time has reached `until`.
 
         With `kinds`, an entry must have one of them. With `members`, a client key of one of those
         members must have signed it. With `stream_writer`, it must update a stream that this member
         may write before or after it.
         """
-        subscription = self._session.open_subscription(start, kinds, members, stream_writer)
+        subscription = self._session.open_subscription(
+            start, kinds, members, stream_writer, since, until
+        )
         cursor = Cursor(self._session, subscription, lambda update: [update])
         return AsyncSubscription(cursor, self._run_operation)
 

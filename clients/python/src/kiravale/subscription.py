@@ -40,13 +40,16 @@ class Cursor(Generic[T]):
         if self.state[0] == index:
             self.state = state
 
+    def has_ended(self) -> bool:
+        return self.is_closed or self._subscription.is_finished()
+
     def close(self) -> None:
         self.is_closed = True
         self._subscription.close()
 
 
 class Subscription(Iterator[T]):
-    """It ends only after `close`."""
+    """It ends only after `close`, or at `until`."""
 
     def __init__(self, cursor: Cursor[T], timeout_s: float | None) -> None:
         self._cursor, self._timeout_s = cursor, timeout_s
@@ -61,8 +64,9 @@ class Subscription(Iterator[T]):
             try:
                 cursor.store_update(index, run_operation(cursor.session, operation, deadline))
             except ClosedError:
-                if not cursor.is_closed:
+                if not cursor.has_ended():
                     raise
+                cursor.close()
         raise StopIteration
 
     def close(self) -> None:
@@ -70,7 +74,7 @@ class Subscription(Iterator[T]):
 
 
 class AsyncSubscription(AsyncIterator[T]):
-    """It ends only after `aclose`."""
+    """It ends only after `aclose`, or at `until`."""
 
     def __init__(
         self,
@@ -88,8 +92,9 @@ class AsyncSubscription(AsyncIterator[T]):
             try:
                 cursor.store_update(index, await self._run_operation(cursor.request_update(index)))
             except ClosedError:
-                if not cursor.is_closed:
+                if not cursor.has_ended():
                     raise
+                cursor.close()
         raise StopAsyncIteration
 
     async def aclose(self) -> None:

@@ -1,6 +1,7 @@
 """The blocking client."""
 
 from collections.abc import Collection, Iterable
+from datetime import datetime
 from typing import Self, TypeVar
 from uuid import UUID
 
@@ -101,9 +102,13 @@ class Client:
         timeout_s: float | None = None,
         *,
         stream_writer: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
     ) -> Subscription[SubscriptionUpdate]:
         """`timeout_s` limits the wait for each update. The iterator continues after a timeout."""
-        subscription = self._session.open_subscription(start, kinds, members, stream_writer)
+        subscription = self._session.open_subscription(
+            start, kinds, members, stream_writer, since, until
+        )
         return Subscription(Cursor(self._session, subscription, lambda it: [it]), timeout_s)
 
     def follow(self, start: int, timeout_s: float | None = None) -> Subscription[Entry]:

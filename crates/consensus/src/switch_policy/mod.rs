@@ -313,6 +313,7 @@ impl SwitchPolicy {
             std::mem::replace(self, Self::new(committee));
         (self.observation, self.own_ledger, self.suspicions) =
             (observation, own_ledger, suspicions);
+        self.own_ledger.enter_next_set();
         self.observation.reindex(by_key);
         self.suspicions.reindex(by_key);
     }

@@ -19,8 +19,11 @@ pub(crate) struct OwnLedger {
     running_check: Option<RunningCheck>,
     check_at: Duration,
     has_check_failed: bool,
-    /// Whether a fault has shown since the last optimistic epoch began. Each re-read is then whole.
+    /// Whether a flag, a Rejoin or own damage has shown since the last optimistic epoch began. Each
+    /// re-read is then whole.
     has_seen_fault: bool,
+    /// The first epoch of a validator set, if a re-read has begun between the last abort and that set.
+    continued_epoch: Option<Epoch>,
     /// The causes that the last re-read has answered.
     reread_causes: RereadCauses,
     /// Counts the re-reads that have begun.
@@ -34,7 +37,7 @@ pub(super) struct RereadCauses {
     rejoin_epoch: Option<Epoch>,
     flag_position: Option<Position>,
     change_count: u64,
-    has_seen_fault: bool,
+    is_whole: bool,
 }
 
 struct RunningCheck {
@@ -92,7 +95,13 @@ impl OwnLedger {
     /// Remembers the faults of a BFT epoch, because a set change removes their traces from the state.
     pub(super) fn record_faults(&mut self, committed: &ChainState) {
         self.has_seen_fault |= committed.mode == Mode::Bft
-            && (has_fault(committed) || self.has_report() || self.has_check_failed);
+            && (has_flag_or_rejoin(committed) || self.has_report() || self.has_check_failed);
+    }
+
+    /// G4: the new set starts two epochs later, and needs no second whole re-read for the same abort.
+    pub(super) fn enter_next_set(&mut self) {
+        let causes = self.running_check.as_ref().map_or(self.reread_causes, |check| check.causes);
+        self.continued_epoch = causes.epoch.map(|epoch| Epoch(epoch.0 + 2));
     }
 
     pub fn poll_report(&mut self, env: &mut Environment) {
@@ -116,7 +125,11 @@ impl OwnLedger {
             rejoin_epoch,
             flag_position: flag.map(|flag| flag.position),
             change_count: self.change_count,
-            has_seen_fault: self.has_seen_fault || has_fault(committed),
+            // A stalling sequencer can make its abort planned (A4). It gains nothing by that: without
+            // the stall there would have been no abort, and so no check at all.
+            is_whole: self.has_seen_fault
+                || has_flag_or_rejoin(committed)
+                || !committed.is_epoch_planned() && self.continued_epoch != Some(committed.epoch),
         }
     }
 
@@ -144,7 +157,7 @@ impl OwnLedger {
                 Some(RunningCheck { started_at: env.now.wall, is_match_due, causes });
             self.reread_count += u64::from(is_reread || self.has_check_failed);
             env.count_branch(if is_reread { "ledger_reread" } else { "ledger_check" });
-            let (reread_number, is_short) = (self.reread_count, !causes.has_seen_fault);
+            let (reread_number, is_short) = (self.reread_count, !causes.is_whole);
             if is_reread && is_short {
                 env.count_branch("ledger_reread_is_short");
             }
@@ -175,14 +188,9 @@ impl OwnLedger {
     }
 }
 
-/// Returns whether `state` shows more than planned stops and set changes in its BFT epoch.
-///
-/// A stalling sequencer can make its abort planned (A4). It gains nothing by that: without the stall
-/// there would have been no abort, and so no check at all.
-fn has_fault(state: &ChainState) -> bool {
-    !state.is_epoch_planned()
-        || state.validators.iter().any(|record| {
-            record.conduct.flag.is_some()
-                || record.rejoin.is_some_and(|rejoin| rejoin.height >= state.epoch_start_height)
-        })
+fn has_flag_or_rejoin(state: &ChainState) -> bool {
+    state.validators.iter().any(|record| {
+        record.conduct.flag.is_some()
+            || record.rejoin.is_some_and(|rejoin| rejoin.height >= state.epoch_start_height)
+    })
 }

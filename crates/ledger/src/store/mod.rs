@@ -116,7 +116,7 @@ impl Default for LedgerOptions {
             checkpoint_interval_bytes: 64 << 20,
             cache_bytes: 16 << 20,
             filter_cache_bytes: 128 << 20,
-            short_check_bytes: 4 << 30,
+            short_check_bytes: 1 << 30,
             max_verification_age: std::time::Duration::from_secs(24 * 3600),
         }
     }

@@ -3,6 +3,7 @@
 //! Gauges are read from the published status when they are scraped. Only [`EventMetrics`] are
 //! updated by the validator's threads.
 
+mod disk_forecast;
 mod http_server;
 mod scrape;
 

@@ -12,9 +12,10 @@ use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Registry, Result, T
 use strum::IntoEnumIterator;
 
 use super::Monitor;
+use super::disk_forecast::compute_days_until_full;
 use crate::api::Api;
 use crate::common::logging::count_dropped_lines;
-use crate::storage::volumes::{DiskSpace, measure_disk_spaces};
+use crate::storage::volumes::measure_disk_spaces;
 
 /// The metrics of one scrape.
 struct Scrape(Registry);
@@ -39,7 +40,7 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     let failure_count = monitor.failed_recovery_count.load(Ordering::Relaxed);
     scrape.add_gauge("failed_recoveries", help, failure_count)?;
     let spaces = measure_disk_spaces(&monitor.data_directory).unwrap_or_default();
-    if let Some(space) = spaces.into_iter().min_by_key(DiskSpace::get_available_percent) {
+    if let Some(space) = spaces.iter().min_by_key(|it| it.get_available_percent()) {
         let help = "The free space of the data directory's fullest file system.";
         scrape.add_gauge("disk_available_bytes", help, space.available_bytes as f64)?;
         let help = "The size of the data directory's fullest file system.";
@@ -53,6 +54,10 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     let found_at = damage.get_last_time().map_or(0.0, |time| time.0 as f64 / 1e3);
     scrape.add_gauge("damage_found_timestamp_seconds", help, found_at)?;
     if let Some(api) = api {
+        let help =
+            "The days until the ledger fills a file system, at its growth of the last 30 days.";
+        let growth = *api.get_context().core.metrics.ledger_growth.lock();
+        scrape.add_gauge("disk_full_days", help, compute_days_until_full(&spaces, growth))?;
         scrape.add_ledger_metrics(api)?;
         // A follower observes no mode and no peers, and their defaults would raise alerts.
         if api.get_context().get_membership().is_voter {

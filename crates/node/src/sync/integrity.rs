@@ -12,8 +12,8 @@ use kiravale_ledger::{
     CheckHandler, CheckReport, Damage, LedgerChecker, LedgerReader, LogCheck, ScanError,
     TradeIndex, VerifiedHeader, VerifiedRange,
 };
-use kiravale_types::Position;
 use kiravale_types::status::Phase;
+use kiravale_types::{Position, Timestamp};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
@@ -39,6 +39,8 @@ const PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
 const MIN_SCRUB_BYTES_PER_S: f64 = 4e6;
 /// The scrub stores its progress after this many bytes, so a crash repeats at most those.
 const PROGRESS_INTERVAL_BYTES: u64 = 256 << 20;
+/// The time between two measurements of the ledger's growth. A scrape must not wait for the disk.
+const GROWTH_INTERVAL: Duration = Duration::from_secs(10);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the two threads share.
@@ -94,6 +96,7 @@ struct Scrubber<'a> {
     repairer: Repairer<'a>,
     watcher: LedgerChecker<Repairer<'a>>,
     watch_at: Instant,
+    measure_growth_at: Instant,
     /// Whether a full check was due at the start of the pass.
     is_urgent: bool,
     /// The rate of the pass.
@@ -155,6 +158,7 @@ impl IntegrityContext {
             repairer: Repairer { context: self, bytes_per_s: f64::INFINITY, report: None },
             watcher: self.create_checker(URGENT_BYTES_PER_S),
             watch_at: Instant::now(),
+            measure_growth_at: Instant::now(),
             is_urgent: false,
             bytes_per_s: MIN_SCRUB_BYTES_PER_S,
             resumed_at: Instant::now(),
@@ -366,6 +370,17 @@ impl Scrubber<'_> {
         }
     }
 
+    fn update_growth_metric(&mut self) {
+        let context = self.repairer.context;
+        // The checks report the cause of a failure.
+        if self.measure_growth_at <= Instant::now()
+            && let Ok(growth) = context.reader.measure_growth(Timestamp::read_system_clock())
+        {
+            *context.core.metrics.ledger_growth.lock() = growth;
+            self.measure_growth_at = Instant::now() + GROWTH_INTERVAL;
+        }
+    }
+
     fn watch_until(&mut self, deadline: Instant) -> io::Result<()> {
         let context = self.repairer.context;
         while self.watch_at <= deadline {
@@ -375,6 +390,7 @@ impl Scrubber<'_> {
             self.watcher.check_changes().map_err(io::Error::other)?;
             self.watcher.get_handler().report = None;
             self.startup_report.take_if(|_| context.core.get_status().phase == Phase::Voting);
+            self.update_growth_metric();
             self.watch_at = Instant::now() + WATCH_INTERVAL;
         }
         context.sleep_until(deadline)

@@ -171,12 +171,12 @@ impl Ledger for GrpcService {
         call: Request<v1::FollowRequest>,
     ) -> Result<Response<Self::FollowStream>> {
         let read = decode_read_call(&call, &call.get_ref().recent_head)?;
-        let ranges =
-            self.0.clone().follow_ledger(read, call.get_ref().start_position.map(Position));
         let mut encoder = ResponseEncoder::default();
         if let Some(filter) = &call.get_ref().filter {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
+        let start = call.get_ref().start_position.map(Position);
+        let ranges = self.0.clone().follow_ledger(read, start, encoder.filter.clone());
         let ranges = ranges.err_into().map_ok(move |range| encoder.encode_range(&range));
         Ok(Response::new(attach_set_changes(&self.0, accepts_set_changes(&call), ranges, |it| {
             &mut it.set_changes

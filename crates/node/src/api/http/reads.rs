@@ -263,7 +263,8 @@ pub(super) async fn follow_ledger(
     let membership = handlers.context.membership.clone();
     let set_number = membership.borrow().committee.get_number();
     // Only the header names the validator set, so no line may need a later one.
-    let state = (handlers.clone().follow_ledger(call, start_position).boxed(), membership);
+    let state =
+        (handlers.clone().follow_ledger(call, start_position, filter.clone()).boxed(), membership);
     let ranges = stream::try_unfold(state, move |(mut ranges, membership)| async move {
         let range = ranges.try_next().await?;
         if membership.borrow().committee.get_number() != set_number {

@@ -1,9 +1,12 @@
 //! Looks up many request ids in one call.
 
+use std::collections::{BTreeSet, HashMap};
 use std::io;
+use std::sync::Arc;
 
+use kiravale_ledger::LedgerReader;
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::{Position, RequestId, RequestKey, Timestamp};
+use kiravale_types::{CertifiedHead, Position, Request, RequestId, RequestKey, Timestamp};
 
 use super::budget::ReadClass;
 use super::{RESPONSE_COST_BYTES, ReadCall, ReadError};
@@ -35,16 +38,27 @@ impl Handlers {
         let mut reservation = self.reserve_call(call, ReadClass::Bulk, index_cost_bytes).await?;
         let (ledger, client) = (self.context.ledger.clone(), call.caller.key);
         let read = move || {
-            let (mut fields, mut byte_count) = (Vec::new(), 0);
-            for request_id in request_ids {
+            let find_position = |request_id| {
                 let position =
                     ledger.find_request(&RequestKey { client, request_id }, &head.header)?;
-                let Some(position) = position.filter(|&position| position < end) else {
+                Ok(position.filter(|&position| position < end))
+            };
+            let positions =
+                request_ids.into_iter().map(find_position).collect::<io::Result<Vec<_>>>()?;
+            let mut requests = read_first_requests(&ledger, &head, &positions)?;
+            let (mut fields, mut byte_count) = (Vec::new(), 0);
+            for position in positions {
+                let Some(position) = position else {
                     fields.push((None, None));
                     continue;
                 };
-                let certificate = ledger.read_certificate(position, &head)?;
-                let request = certificate.ok_or(io::ErrorKind::NotFound)?.entry.request;
+                let request = match requests.remove(&position) {
+                    Some(request) => request,
+                    None => {
+                        let certificate = ledger.read_certificate(position, &head)?;
+                        certificate.ok_or(io::ErrorKind::NotFound)?.entry.request
+                    }
+                };
                 fields.push(match request.get_rejection() {
                     Some(_) => (None, None),
                     None => (Some(request.get_expires_at()), request.get_after()),
@@ -60,4 +74,24 @@ impl Handlers {
         reservation.settle_cost(RESPONSE_COST_BYTES + index_cost_bytes + byte_count);
         Ok(fields)
     }
+}
+
+/// Reads the lowest of `positions`, up to [`MAX_READ_BYTES`]. The rows of one file lie close together, so
+/// they share their reads and proofs.
+fn read_first_requests(
+    ledger: &LedgerReader,
+    head: &Arc<CertifiedHead>,
+    positions: &[Option<Position>],
+) -> io::Result<HashMap<Position, Request>> {
+    let positions = Vec::from_iter(BTreeSet::from_iter(positions.iter().flatten().copied()));
+    let (mut requests, mut byte_count) = (HashMap::with_capacity(positions.len()), 0);
+    for certificate in ledger.iter_certificates(&positions, head) {
+        let entry = certificate?.entry;
+        byte_count += entry.request.as_bytes().len() as u64;
+        requests.insert(entry.position, entry.request);
+        if byte_count >= MAX_READ_BYTES {
+            break;
+        }
+    }
+    Ok(requests)
 }

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use futures::Stream;
 use kiravale_consensus::Phase;
 use kiravale_ledger::{LedgerReader, TradeIndex};
-use kiravale_proto::MAX_LOOKUP_ID_COUNT;
+use kiravale_proto::{MAX_LOOKUP_ID_COUNT, PayloadFilter};
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::receipt::{
     ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedRange, ServedSearch, SignedReceipt,
@@ -51,6 +51,8 @@ use crate::common::config::ReadLimits;
 const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// What a response costs besides its entries: about the CPU time of its proof and signature.
 const RESPONSE_COST_BYTES: u64 = 32 << 10;
+/// A filtered range costs what is sent, but at least what is read divided by this.
+const MAX_READ_AMPLIFICATION: u64 = 8;
 /// A call that waits this long for its key's budget is refused. A stream waits without a limit.
 const BUDGET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest time between two responses to a follower that has reached the head.
@@ -254,8 +256,9 @@ impl Handlers {
     ) -> Result<ReadResponse, ReadError> {
         let (class, max_bytes) = call.estimate_range_cost(max_count);
         let read = || async move {
-            let reservation = self.reserve_call(call, class, max_bytes).await?;
-            self.serve_range(call, reservation, start, max_count).await
+            let mut reservation = self.reserve_call(call, class, max_bytes).await?;
+            self.serve_range(call, &mut reservation, start, max_count, &PayloadFilter::default())
+                .await
         };
         match max_count {
             0 => read().await,
@@ -269,11 +272,12 @@ impl Handlers {
         self: Arc<Self>,
         call: ReadCall,
         start: Option<Position>,
+        filter: PayloadFilter,
     ) -> impl Stream<Item = Result<ReadResponse, ReadError>> {
         let max_count = if start.is_some() { u64::MAX } else { 0 };
-        let state = (self.head_changes.subscribe(), self, start.unwrap_or_default(), true);
+        let state = (self.head_changes.subscribe(), self, filter, start.unwrap_or_default(), true);
         futures::stream::try_unfold(state, move |state| async move {
-            let (mut head_changes, handlers, position, is_behind) = state;
+            let (mut head_changes, handlers, filter, position, is_behind) = state;
             if !is_behind {
                 sleep(FOLLOW_INTERVAL).await;
                 tokio::select! {
@@ -284,9 +288,10 @@ impl Handlers {
             }
             let (class, max_bytes) = call.estimate_range_cost(max_count);
             let (budget, byte_count) = (&handlers.reads.budget, RESPONSE_COST_BYTES + max_bytes);
-            let reservation = budget.reserve_bytes(call.caller, class, byte_count).await;
+            let mut reservation = budget.reserve_bytes(call.caller, class, byte_count).await;
             head_changes.mark_unchanged();
-            let response = handlers.serve_range(call, reservation, position, max_count).await?;
+            let response =
+                handlers.serve_range(call, &mut reservation, position, max_count, &filter).await?;
             if call.caller.deadline < std::time::Instant::now() {
                 return Ok(None);
             }
@@ -294,7 +299,7 @@ impl Handlers {
             let head = response.get_head();
             let is_behind =
                 max_count > 0 && head.is_some_and(|it| position.0 < it.header.entry_count);
-            Ok(Some((response, (head_changes, handlers, position, is_behind))))
+            Ok(Some((response, (head_changes, handlers, filter, position, is_behind))))
         })
     }
 
@@ -332,9 +337,10 @@ impl Handlers {
     async fn serve_range(
         &self,
         call: ReadCall,
-        reservation: Reservation,
+        reservation: &mut Reservation,
         start: Position,
         max_count: u64,
+        filter: &PayloadFilter,
     ) -> Result<ReadResponse, ReadError> {
         if max_count == 0 {
             return self.sign_reading(call, Reading::from_head(self.get_served_head()?));
@@ -348,7 +354,9 @@ impl Handlers {
             };
             Ok(Reading { head: Some(head.clone()), entries: range.entries, content })
         };
-        self.serve_read(call, call.get_class(), reservation, read).await
+        let reading = self.read_under_head(call.get_class(), read).await?;
+        reservation.settle_cost(reading.count_filtered_cost_bytes(filter));
+        self.sign_reading(call, reading)
     }
 
     /// With `member`, an absence is stated for all client keys of that member.
@@ -414,7 +422,6 @@ impl Handlers {
         reservation.ok_or(ReadError::OverBudget)
     }
 
-    /// Runs `read` under the served head, unless the ledger is empty.
     async fn serve_read(
         &self,
         call: ReadCall,
@@ -422,15 +429,20 @@ impl Handlers {
         mut reservation: Reservation,
         read: impl FnOnce(&LedgerReader, &Arc<CertifiedHead>) -> io::Result<Reading> + Send + 'static,
     ) -> Result<ReadResponse, ReadError> {
-        let reading = match self.get_served_head()? {
-            None => Reading::from_head(None),
-            Some(head) => {
-                let ledger = self.context.ledger.clone();
-                self.reads.threads.run_read(class, move || read(&ledger, &head)).await?
-            }
-        };
+        let reading = self.read_under_head(class, read).await?;
         reservation.settle_cost(reading.count_cost_bytes());
         self.sign_reading(call, reading)
+    }
+
+    /// Runs `read` under the served head, unless the ledger is empty.
+    async fn read_under_head(
+        &self,
+        class: ReadClass,
+        read: impl FnOnce(&LedgerReader, &Arc<CertifiedHead>) -> io::Result<Reading> + Send + 'static,
+    ) -> Result<Reading, ReadError> {
+        let Some(head) = self.get_served_head()? else { return Ok(Reading::from_head(None)) };
+        let ledger = self.context.ledger.clone();
+        Ok(self.reads.threads.run_read(class, move || read(&ledger, &head)).await?)
     }
 
     /// Verifies the proofs once more, so that no defect of the ledger makes this validator sign
@@ -524,6 +536,14 @@ impl Reading {
         let end = Position(head.as_ref().map_or(0, |head| head.header.entry_count));
         let content = ServedContent::Search(ServedSearch::new_empty(query, end));
         Self { content, ..Self::from_head(head) }
+    }
+
+    fn count_filtered_cost_bytes(&self, filter: &PayloadFilter) -> u64 {
+        let requests = self.entries.iter().map(|entry| &entry.request);
+        let omitted =
+            requests.filter(|it| !filter.needs_payload(it)).map(|it| it.get_payload().len() as u64);
+        let cost_bytes = self.count_cost_bytes();
+        (cost_bytes - omitted.sum::<u64>()).max(cost_bytes / MAX_READ_AMPLIFICATION)
     }
 
     fn count_cost_bytes(&self) -> u64 {

@@ -24,6 +24,7 @@ const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 pub(crate) struct EventMetrics {
     pub admission: AdmissionMetrics,
     pub core: Mutex<CoreMetrics>,
+    pub ledger_growth: Mutex<kiravale_ledger::DailyGrowth>,
     pub stages: StageMetrics,
     commit_latency: Histogram,
     vote_log_sync: Histogram,
@@ -48,6 +49,7 @@ impl Default for EventMetrics {
         Self {
             admission: AdmissionMetrics::default(),
             core: Mutex::default(),
+            ledger_growth: Mutex::default(),
             stages: StageMetrics::default(),
             commit_latency: create_histogram(
                 "commit_latency_seconds",

@@ -58,16 +58,28 @@ fn reread_is_short_only_after_planned_stops_and_set_changes() {
         script.wait_for_optimistic_mode()?;
         // Node 0 starts one in each of its two processes.
         assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
-        for (set_number, has_fault) in [(1, false), (2, true)] {
-            if has_fault {
-                script.inject_abort(1);
-                script.run_for_ms(500)?;
+        // The numbers of whole and of short re-reads.
+        let count_rereads = |script: &Script| {
+            let short_count = script.count_branch("ledger_reread_is_short");
+            [script.count_branch("ledger_reread") - short_count, short_count]
+        };
+        // The flag commits after the abort that its evidence causes, so its validator starts again.
+        for (set_number, expected_counts) in [(1, [2 * 4 + 1, 0]), (2, [4, 4]), (3, [0, 4])] {
+            let old_counts = count_rereads(script);
+            match set_number {
+                1 => convict_of_double_vote(script, 0)?,
+                2 => script.inject_abort(1),
+                _ => {}
             }
+            script.run_for_ms(500)?;
             let action = script.prepare_rotation(0);
             crate::governance::pass_action(script, action, &[0])?;
             crate::governance::wait_for_set(script, &[0, 1, 2, 3], set_number)?;
             script.wait_for_optimistic_mode()?;
-            assert_eq!(script.count_branch("ledger_reread_is_short"), 5 + 4);
+            assert_eq!(
+                [0, 1].map(|it| count_rereads(script)[it] - old_counts[it]),
+                expected_counts
+            );
         }
         Ok(())
     });
