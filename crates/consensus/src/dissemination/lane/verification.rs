@@ -12,6 +12,9 @@ use crate::dissemination::flow::Job;
 use crate::dissemination::peers::select_lowest;
 use crate::policy::{HIDDEN_DETOUR, IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT, QUIET_BYTES_PER_S};
 
+/// Two validators' estimates of one link's delay differ by less than this.
+const VERIFIER_DISTANCE_MARGIN: Duration = Duration::from_millis(3);
+
 /// What a validator does with a batch while all n validators vote.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum VerificationRole {
@@ -122,7 +125,8 @@ fn choose_verification_role(
     let get_distance = |validator| peers.get_link_delay(sequencer, validator);
     let validators = env.get_committee().iter_validators();
     let weak_quorum = env.get_committee().get_weak_quorum();
-    let radius = select_lowest(validators.clone().map(get_distance), weak_quorum)? + HIDDEN_DETOUR;
+    let radius = select_lowest(validators.clone().map(get_distance), weak_quorum)?
+        + VERIFIER_DISTANCE_MARGIN;
     let verifiers = validators.clone().filter(|&it| get_distance(it) <= radius);
     if get_distance(own_index) <= radius {
         return (verifiers.count() < validators.count()).then_some(VerificationRole::Verifier);
