@@ -102,11 +102,14 @@ impl Validator {
             && env.peers.get_healthy().len() == env.get_committee().get_size()
             && env.grants.get_total_rate().max(self.uplink.own_demand) < QUIET_BYTES_PER_S
             && !(is_urgent || env.grants.is_overloaded);
+        // A pause follows only a heartbeat that has announced it.
+        let was_quiet = self.heartbeat_timers.sole_frequent_peer == Some(leader);
         self.heartbeat_timers.sole_frequent_peer = is_quiet.then_some(leader);
         for peer in env.get_committee().iter_validators() {
             let is_download_link = (is_download_only && was_download_only)
                 || self.context.env.peers.is_download_only(peer);
-            if is_report_due || !(is_download_link || self.heartbeat_timers.is_link_quiet(peer)) {
+            let is_paused = was_quiet && self.heartbeat_timers.is_link_quiet(peer);
+            if is_report_due || !(is_download_link || is_paused) {
                 self.send_heartbeat(peer);
             }
         }

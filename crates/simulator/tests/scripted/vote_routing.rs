@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kiravale_consensus::Message;
-use kiravale_simulator::{LinkFaults, Packet, Verdict};
+use kiravale_consensus::{Event, Message};
+use kiravale_simulator::{Cluster, LinkFaults, Packet, Verdict};
 use kiravale_types::VoteKind;
 
 use crate::script::{Script, has_kind, run_optimistic, run_with_seed, run_with_settings};
@@ -130,6 +130,16 @@ fn large_idle_set_has_quiet_links_and_still_detects_a_stall() {
         |script| {
             script.wait_for_optimistic_mode()?;
             script.run_for_ms(1000)?;
+            // Each burst makes the links of node 1 frequent for one heartbeat.
+            for _ in 0..3 {
+                script.push_event(1, Event::Demand(2_000_000));
+                script.run_for_ms(50)?;
+                script.push_event(1, Event::Demand(0));
+                let is_silent = |it: &Cluster| {
+                    (2..4).any(|node| !it.get_status(node).unwrap().peers[1].is_alive)
+                };
+                assert!(!script.try_run_until(Duration::from_millis(1300), is_silent)?);
+            }
             let heartbeat_count =
                 count_packets(script, |it| matches!(it.get_message(), Some(Message::Heartbeat(_))));
             script.run_for_ms(5000)?;
