@@ -20,10 +20,16 @@ two of two rolling restarts were followed by a switch before the fix, and none o
 **Cost.** A validator within 20% of a threshold ranks below those with recent aborts. Faulty validators that every near quorum needs can make
 honest ones declare themselves slow, and so be elected despite their aborts; they could already have those replaced (K293).
 
-**Still open.** The fix is partial. Each case has an expected failure, and no fix was tried.
+**Two cases remained.**
 
 - `is_disk_slow` adds half of the evaluator's own round trip. With a round trip of 66 ms and 42 ms per sync, the candidate's threshold is 63 ms and
   its peers' is 30 ms, so it is elected and then replaced (five of five runs with real processes):
   `rolling_restart_elects_no_distant_sequencer_that_is_replaced_for_its_disk`.
 - Two slow validators replace each other if every fast one has more convictions:
   `slow_validators_do_not_replace_each_other_if_all_fast_ones_have_convictions`.
+
+**Second fix.** The disk's threshold uses the round trip that a quorum reports, which is the same for a candidate and its peers. A slow candidate states its delay
+instead of 1, and nobody complains about it until that has doubled. Both tests pass.
+
+The planned second version of seals and Matches was not needed: the round trip to itself holds the value, and voters read it from the seal's block in memory.
+A voter that restarts or downloads the seal lacks it and complains as before, but an abort needs f + 1 of those.
