@@ -8,6 +8,7 @@ use kiravale_types::{
 
 use super::broadcast::get_copy_rate;
 use super::get_min_copy_count;
+use super::relay_groups::compute_max_member_count;
 use crate::dissemination::Environment;
 use crate::policy::{
     BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, MAX_RELAY_BACKLOG, MAX_RELAY_FACTOR,
@@ -154,7 +155,8 @@ impl Forwarding {
         recipients: ValidatorSet,
     ) {
         // The quotas leave no room for the answers to fetches, which an owner can cause too.
-        if env.backlog.reported.uplink > MAX_RELAY_BACKLOG {
+        // The reported backlog lacks the copies of the last rounds.
+        if env.backlog.reported.uplink.max(self.get_delay(env)) > MAX_RELAY_BACKLOG {
             return env.count_branch("relay_backlog_exceeded");
         }
         let is_recipient = |&peer: &ValidatorIndex| {
@@ -171,6 +173,9 @@ impl Forwarding {
         let mut recipients: Vec<_> =
             env.get_committee().iter_validators().filter(is_recipient).map(add_slack).collect();
         recipients.sort_unstable();
+        // Only a faulty owner names more, to have each of its bytes multiplied.
+        let copy_count = get_min_copy_count(env.get_committee());
+        recipients.truncate(compute_max_member_count(self.quotas.len() - 1, copy_count));
         if !self.try_charge(batch, recipients.len(), env.get_time()) {
             return env.count_branch("relay_quota_exceeded");
         }

@@ -13,6 +13,18 @@ pub(super) struct Group {
     pub members: ValidatorSet,
 }
 
+/// Returns a bound of the members of a group, if its owner has `copy_count` copies for `peer_count` peers.
+pub(super) fn compute_max_member_count(peer_count: usize, copy_count: usize) -> usize {
+    // The leader takes one copy, and further direct ones leave a copy for each full group.
+    compute_max_forced_size(peer_count, copy_count - 1)
+        .max(compute_max_forced_size(RELAY_GROUP_SIZE, 1))
+        - 1
+}
+
+fn compute_max_forced_size(recipient_count: usize, copy_count: usize) -> usize {
+    (3 * recipient_count).div_ceil(2 * copy_count.max(1))
+}
+
 /// Covers `recipients`, which are ordered farthest first, with `copy_count` groups. There are more if
 /// too few relays have quota left.
 ///
@@ -26,7 +38,7 @@ pub(super) fn select_groups(
     get_detour: impl Fn(ValidatorIndex, ValidatorIndex) -> Duration,
     get_queue_delay: impl Fn(ValidatorIndex, usize) -> Option<Duration>,
 ) -> Vec<Group> {
-    let max_forced_size = (3 * recipients.len()).div_ceil(2 * copy_count.max(1));
+    let max_forced_size = compute_max_forced_size(recipients.len(), copy_count);
     let max_size = max_forced_size.max(RELAY_GROUP_SIZE);
     let mut groups = Vec::new();
     while let Some(&farthest) = recipients.first() {
@@ -85,6 +97,21 @@ mod tests {
             let groups = select_for_sites(copy_count, true);
             assert_eq!(groups.len(), copy_count);
             assert!(groups.iter().all(|it| it.members.iter().all(|to| to.0 / 4 == it.relay.0 / 4)));
+        }
+    }
+
+    #[test]
+    fn no_group_exceeds_the_size_that_relays_accept() {
+        for (peer_count, detour_ms) in (3..100).flat_map(|count| [(count, 0), (count, 100)]) {
+            for copy_count in 3..8 {
+                let recipients = (0..peer_count).map(ValidatorIndex).collect();
+                let get_detour = |_, _| Duration::from_millis(detour_ms);
+                let groups = select_groups(recipients, copy_count - 1, get_detour, |_, _| {
+                    Some(Duration::ZERO)
+                });
+                let max_count = compute_max_member_count(peer_count.into(), copy_count);
+                assert!(groups.iter().all(|group| group.members.len() <= max_count));
+            }
         }
     }
 
