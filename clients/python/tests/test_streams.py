@@ -1,5 +1,6 @@
 """Records with conditions."""
 
+import asyncio
 import itertools
 import pickle
 from dataclasses import replace
@@ -9,6 +10,7 @@ import pytest
 
 from devnet import REPOSITORY, Devnet
 from kiravale import (
+    AsyncClient,
     Entry,
     EntryKind,
     Evidence,
@@ -99,3 +101,13 @@ def test_a_subscription_selects_the_streams_of_a_member(devnet: Devnet) -> None:
             if update.next_position > end:
                 break
     assert received == entries[1:3]
+
+
+def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: Devnet) -> None:
+    async def submit_updates() -> int:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            calls = [client.submit(build_record(StreamUpdate("calls", it))) for it in range(20)]
+            await asyncio.gather(*reversed(calls))
+            return (await client.get_stream("calls")).version
+
+    assert asyncio.run(submit_updates()) == 20

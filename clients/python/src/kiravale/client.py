@@ -63,14 +63,14 @@ class AsyncClient:
         request: submit the same record again to learn its outcome.
         """
         return self._schedule_submission(
-            lambda: self._start_operation(self._session.submit(record))
+            lambda: self._start_operation(self._session.submit(record)), [record]
         )
 
     def start_submission(
         self, record: Record
     ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        return self._schedule_submission(lambda: self._queue_record(record))
+        return self._schedule_submission(lambda: self._queue_record(record), [record])
 
     def submit_many(
         self, records: Iterable[Record]
@@ -80,7 +80,8 @@ class AsyncClient:
         It raises the first failure. Submitting the same records again is safe.
         """
         return self._schedule_submission(
-            lambda: self._start_operation(self._session.submit_many(records))
+            lambda: self._start_operation(self._session.submit_many(records)),
+            records if isinstance(records, Collection) else [],
         )
 
     def get_failed_request_ids(self) -> list[UUID]:
@@ -180,7 +181,7 @@ class AsyncClient:
         return await self._run_operation(self._session.submit_evidence(evidence))
 
     def _schedule_submission(
-        self, start_call: Callable[[], Callable[[], Awaitable[T]]]
+        self, start_call: Callable[[], Callable[[], Awaitable[T]]], records: Iterable[Record]
     ) -> Coroutine[Any, Any, T]:
         """`start_call` returns a function that waits for the result."""
 
@@ -192,7 +193,8 @@ class AsyncClient:
 
         try:
             # Event loops start coroutines in any order, so an ordered call starts before its own.
-            wait_for_result = start_call() if self._session.is_ordered else None
+            has_streams = any(isinstance(it, Record) and it.streams for it in records)
+            wait_for_result = start_call() if self._session.is_ordered or has_streams else None
         except Exception as error:
             return raise_error(error)
         return run_call()
