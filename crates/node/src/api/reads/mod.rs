@@ -568,3 +568,40 @@ impl From<io::Error> for ReadError {
         Self::Storage
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::{Height, limits};
+
+    use super::*;
+
+    #[test]
+    fn omitted_payloads_cost_at_most_an_eighth_of_their_length() {
+        const DEFAULT_BUDGET_BYTES_PER_S: u64 = 500_000_000 / 8;
+        let consortium = TestConsortium::new(4, 1);
+        let filter = PayloadFilter { clients: Some([].into()), ..PayloadFilter::default() };
+        for (payload_bytes, expected_rates) in
+            [(512, 250_000..320_000), (limits::MAX_PAYLOAD_BYTES, 1500..2000)]
+        {
+            let content = TestConsortium::build_content(0, &vec![0; payload_bytes]);
+            let request = consortium.sign_request(0, &content);
+            let entry_count = MAX_RANGE_BYTES / request.as_bytes().len() as u64;
+            let entry = Entry {
+                position: Position(0),
+                height: Height(1),
+                timestamp: Timestamp(0),
+                request,
+            };
+            let reading =
+                Reading { entries: vec![entry; entry_count as usize], ..Reading::from_head(None) };
+            let rate = DEFAULT_BUDGET_BYTES_PER_S * entry_count
+                / reading.count_filtered_cost_bytes(&filter);
+            assert!(expected_rates.contains(&rate), "{rate} records per second");
+            assert_eq!(
+                reading.count_filtered_cost_bytes(&PayloadFilter::default()),
+                reading.count_cost_bytes()
+            );
+        }
+    }
+}

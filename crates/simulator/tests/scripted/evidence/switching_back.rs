@@ -63,15 +63,15 @@ fn reread_is_short_only_after_planned_stops_and_set_changes() {
             let short_count = script.count_branch("ledger_reread_is_short");
             [script.count_branch("ledger_reread") - short_count, short_count]
         };
-        // The flag commits after the abort that its evidence causes, so its validator starts again.
-        for (set_number, expected_counts) in [(1, [2 * 4 + 1, 0]), (2, [4, 4]), (3, [0, 4])] {
+        // The first change follows a flag, the second an abort, and the third no fault.
+        convict_of_double_vote(script, 0)?;
+        script.run_for_ms(500)?;
+        for (set_number, expected_counts) in [(1, [4, 0]), (2, [4, 4]), (3, [0, 4])] {
             let old_counts = count_rereads(script);
-            match set_number {
-                1 => convict_of_double_vote(script, 0)?,
-                2 => script.inject_abort(1),
-                _ => {}
+            if set_number == 2 {
+                script.inject_abort(1);
+                script.run_for_ms(500)?;
             }
-            script.run_for_ms(500)?;
             let action = script.prepare_rotation(0);
             crate::governance::pass_action(script, action, &[0])?;
             crate::governance::wait_for_set(script, &[0, 1, 2, 3], set_number)?;
