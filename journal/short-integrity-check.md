@@ -33,6 +33,9 @@ have no such index, so the table is one file with one MAC, replaced after each 2
 
 A pass takes 20 hours, which leaves four for stops and growth. A pass holds no run open, because a merge may delete 36 GB meanwhile.
 
+A sampled segment's last blocks reach into the next one. If that is damaged and not in the sample, the repair covers only those blocks, which made a test fail in
+29 of 60 runs. A short check that has found anything therefore also reads the segments whose metadata has changed since.
+
 The overflow files of certificates, which exist above 64 validators, are compared only across a stop. An edit of one in a running validator waits for the scrub.
 
 ## Measurements

@@ -150,7 +150,12 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     /// The short check of S1. It verifies each file that has no current record (`verification.rs`),
     /// and the least recently verified others up to `short_check_bytes`.
     pub fn check_unverified_files(&mut self) -> Result<Option<CheckReport>, ScanError> {
-        self.run_check(None, self.shared.options.short_check_bytes)
+        let report = self.run_check(None, self.shared.options.short_check_bytes)?;
+        if report.is_none() {
+            // A repair may have rewritten only a part of a damaged segment that this check has skipped.
+            self.check_changed_segments(0..self.shared.count_segments())?;
+        }
+        Ok(report)
     }
 
     /// T3: verifies every stored byte, the least recently verified first.
