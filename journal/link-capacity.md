@@ -27,7 +27,18 @@ the second and third busiest lanes were throttled while others had spare capacit
 Copies for closed links no longer count: with f validators down they took a third of each budget. Those two were not measured alone.
 
 Larger budgets also serve colluders: `relayed_chains_with_full_pipeline` rose to 5.2 s in seed 1. So a relay forwards at most 1.25 times the
-lanes' total rate or the reservations, and background fetches get a quarter of the fetch window.
+lanes' total rate or the reservations, and background fetches get a quarter of the fetch window. That was not enough:
+
+| Rule | Seeds of 12 over 5 s | Longest wait, s |
+|---|---|---|
+| None | 2 | 6.1 |
+| No relaying, early ordering or background fetch for penalized owners, and a shorter relay queue | 1 | 5.2 |
+| A relay drops an assignment that is larger than an honest one. Not kept: colluders would assign fewer | 0 | 4.4 |
+| It truncates such an assignment. Kept as a bound, with no measured gain | 2 | 6.1 |
+| The old fractions, always | 0 | 3.7 |
+| **Truncation, and the old fractions while a peer is penalized** | 0, and 0 of 6 further seeds | 4.95 |
+
+Colluders that flood without a provable fault still meet the higher fractions. We did not search for such a strategy.
 
 ## Relays cost no latency at peak
 

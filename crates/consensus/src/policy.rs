@@ -87,6 +87,8 @@ pub const BATCH_UPLINK_FRACTION: f64 = 0.8;
 /// The part of the batches' uplink that all lanes together may use. No scheduler gives votes priority on
 /// a downlink, so it needs more slack.
 pub const DOWNLINK_FRACTION: f64 = 0.95;
+/// Those two while a peer is penalized. It may send beyond its grant, and make voters fetch its batches.
+pub const FAULTY_PEER_LINK_FRACTIONS: [f64; 2] = [0.7, 0.8];
 /// How far an owner may send ahead of its rate.
 pub const SEND_BURST: Duration = ms(50);
 /// How far a lane may be ahead of its rate at a receiver, whose link may have stalled.

@@ -58,7 +58,12 @@ impl Uplink {
             env.backlog.lane_backlog.saturating_sub(elapsed).max(lane_backlog);
         let backlog = env.backlog.mean.max(lane_backlog);
         self.own_demand = self.own_lane.measure_demand(env);
-        env.grants.set_link_rates(&env.config, env.backlog.reported.link_rates, env.get_time());
+        env.grants.set_link_rates(
+            &env.config,
+            &env.peers,
+            env.backlog.reported.link_rates,
+            env.get_time(),
+        );
         env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
         self.own_lane.send_window.update_limit(env, elapsed);
         self.own_lane.update_rate(env);

@@ -14,8 +14,9 @@ use super::{compute_batch_cost, get_min_copy_count};
 use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
-    COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, MAX_UPLINK_FACTOR, MIN_FULL_BATCH_BYTES,
-    RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
+    COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, FAULTY_PEER_LINK_FRACTIONS,
+    MAX_UPLINK_FACTOR, MIN_FULL_BATCH_BYTES, RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION,
+    UNMET_DEMAND_MEMORY,
 };
 use crate::reindexing::IndexMap;
 use crate::{Config, LinkRates};
@@ -86,7 +87,7 @@ impl Grants {
             lane_rates: Vec::new(),
             updated_at: now,
         };
-        grants.set_link_rates(config, None, now);
+        grants.set_link_rates(config, peers, None, now);
         grants.update_rates(config, peers, 0, Duration::ZERO, now);
         grants
     }
@@ -95,14 +96,20 @@ impl Grants {
     pub fn set_link_rates(
         &mut self,
         config: &Config,
+        peers: &Peers,
         measured_rates: Option<LinkRates>,
         now: Duration,
     ) {
         let uplink_mbit_s = config.parameters.uplink_mbit_s.map_or(u32::MAX, u32::from);
         let configured_rate = u64::from(uplink_mbit_s) * 125_000;
+        let has_faulty_peer = config.committee.iter_validators().any(|it| peers.is_penalized(it));
+        let [batch_fraction, downlink_fraction] = match has_faulty_peer {
+            true => FAULTY_PEER_LINK_FRACTIONS,
+            false => [BATCH_UPLINK_FRACTION, DOWNLINK_FRACTION],
+        };
         let [uplink_rate, downlink_rate] = measured_rates
             .map_or([configured_rate; 2], |rates| [rates.uplink, rates.downlink])
-            .map(|rate| rate as f64 * BATCH_UPLINK_FRACTION);
+            .map(|rate| rate as f64 * batch_fraction);
         (self.uplink_rate, self.downlink_rate) = (uplink_rate as u64, downlink_rate as u64);
         self.reply_rate = measured_rates.map_or(0, |rates| rates.replies.min(self.uplink_rate / 2));
         self.uplink_budget.set_rate(self.uplink_rate, now);
@@ -111,7 +118,9 @@ impl Grants {
         let max_cost_per_byte = 1.0 + self.received_bytes as f64 / MIN_FULL_BATCH_BYTES as f64;
         self.cost_per_byte = (received_cost as f64 / self.received_bytes.max(1) as f64)
             .clamp(1.0, max_cost_per_byte);
-        self.capacity.max_rate = downlink_rate * DOWNLINK_FRACTION * self.cost_per_byte;
+        // A faulty owner can raise the ratio with small requests, and then send large ones.
+        let cost_per_byte = if has_faulty_peer { 1.0 } else { self.cost_per_byte };
+        self.capacity.max_rate = downlink_rate * downlink_fraction * cost_per_byte;
     }
 
     /// Runs once per heartbeat.
