@@ -207,3 +207,14 @@ async fn a_pipelined_retry_behind_a_rejection_returns_its_position() {
     }
     assert!(submit_all(&client, &records[1..]).await[1].is_ok(), "K593");
 }
+
+#[tokio::test]
+#[should_panic(expected = "K590")]
+async fn an_update_follows_a_failure_that_its_caller_has_not_seen() {
+    let cluster = Cluster::start().await;
+    let (client, first) = (cluster.create_client(0), build_record(&[("title", 0)]));
+    wait_for(client.submit(build_record(&[("title", 0)]))).await.unwrap();
+    let _unpolled = wait_for(client.start_submission(first.clone())).await.unwrap();
+    wait_for(client.submit(first)).await.unwrap_err();
+    assert!(wait_for(client.submit(build_record(&[("title", 1)]))).await.is_err(), "K590");
+}
