@@ -142,7 +142,7 @@ groups:
           summary: The 99th percentile of the vote log's fsync time is above 100 ms.
           runbook: capacity.md
       - alert: KiravaleDiskFullSoon
-        expr: kiravale_disk_full_days < 60
+        expr: kiravale_disk_time_until_full_seconds < 60 * 86400
         for: 15m
         labels: { severity: warning }
         annotations:

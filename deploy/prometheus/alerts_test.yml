@@ -121,8 +121,8 @@ tests:
   - name: a disk that fills within 60 days raises an alert
     interval: 1m
     input_series:
-      - { series: 'kiravale_disk_full_days{instance="small"}', values: "59x20" }
-      - { series: 'kiravale_disk_full_days{instance="large"}', values: "61x20" }
+      - { series: 'kiravale_disk_time_until_full_seconds{instance="small"}', values: "5097600x20" }
+      - { series: 'kiravale_disk_time_until_full_seconds{instance="large"}', values: "5270400x20" }
     alert_rule_test:
       - eval_time: 20m
         alertname: KiravaleDiskFullSoon

@@ -15,7 +15,7 @@ use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{
-    CommitCertificate, Digest, Genesis, Position, RequestId, RequestKey, ValidatorIndex,
+    CommitCertificate, Digest, Genesis, Position, RequestId, RequestKey, Timestamp, ValidatorIndex,
 };
 
 #[tokio::main(worker_threads = 2)]
@@ -66,6 +66,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             let filter = SubscriptionFilter { members: vec!["member-0".into()], kinds: Vec::new() };
             let updates = client.subscribe(Position(0), filter);
             assert!(updates.try_any(async |it| it.entries.contains(entry)).await?);
+        }
+        "subscribe_between" => {
+            let times = entry.timestamp..Timestamp(entry.timestamp.0 + 1);
+            let updates =
+                client.subscribe_between(Position(0), SubscriptionFilter::default(), times);
+            assert!(updates.map_ok(|it| it.entries).try_concat().await?.contains(entry));
+        }
+        "find_position" => {
+            assert!(client.find_position(entry.timestamp, Position(0)..end).await? < end);
         }
         "get_status" => _ = client.get_status().await?,
         "select_validator" => _ = client.select_validator(ValidatorIndex(0)).get_head().await?,

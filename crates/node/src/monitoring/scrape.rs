@@ -55,9 +55,13 @@ pub(super) fn encode_metrics(monitor: &Monitor) -> Result<String> {
     scrape.add_gauge("damage_found_timestamp_seconds", help, found_at)?;
     if let Some(api) = api {
         let help =
-            "The days until the ledger fills a file system, at its growth of the last 30 days.";
+            "The time until the ledger fills a file system, at its growth of the last 30 days.";
         let growth = *api.get_context().core.metrics.ledger_growth.lock();
-        scrape.add_gauge("disk_full_days", help, compute_days_until_full(&spaces, growth))?;
+        scrape.add_gauge(
+            "disk_time_until_full_seconds",
+            help,
+            86_400.0 * compute_days_until_full(&spaces, growth),
+        )?;
         scrape.add_ledger_metrics(api)?;
         // A follower observes no mode and no peers, and their defaults would raise alerts.
         if api.get_context().get_membership().is_voter {
