@@ -209,7 +209,8 @@ impl Client {
         record: Record,
         is_recorded: bool,
     ) -> Result<Submission, Error> {
-        if is_recorded {
+        // The id of an update may be recorded with other content, which its successors must not pass.
+        if is_recorded && record.streams.is_empty() {
             return self.queue_unordered_record(record).await;
         }
         self.queue_ordered_record(Some(ChainKey::Trade(record.trade_id.as_str().into())), record)
@@ -450,8 +451,8 @@ async fn sign_after(
     record: Record,
     permit: OwnedSemaphorePermit,
 ) {
-    for outcome in prerequisites {
-        if !matches!(outcome.await, Ok(Ok(_))) {
+    for (outcome, is_required) in prerequisites {
+        if !matches!(outcome.await, Ok(Ok(_))) && is_required {
             return entry.complete_entry(Err(Error::PredecessorFailed));
         }
     }

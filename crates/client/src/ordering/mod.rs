@@ -40,8 +40,9 @@ pub(crate) enum ChainKey {
     Streams(u64),
 }
 
-/// The outcomes of records that no link can require. Each must be recorded before an entry is signed.
-pub(crate) type Prerequisites = Vec<oneshot::Receiver<Outcome>>;
+/// The outcomes of records that no link can require. Each precedes the signature of an entry, and
+/// with `true` it must be a certificate.
+pub(crate) type Prerequisites = Vec<(oneshot::Receiver<Outcome>, bool)>;
 
 /// For each chain, the ids to look up.
 type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
@@ -107,17 +108,17 @@ impl Chains {
         *last_number += 1;
         let (number, request_id) = (*last_number, record.request_id);
         let mut predecessors = stream_routes.list_predecessors(&record.streams);
-        let follows_failed_row = predecessors.iter().any(|member| is_failed_row(chains, member));
-        predecessors.retain(|member| is_pending(chains, member));
+        let follows_failed_row = predecessors
+            .iter()
+            .any(|(member, is_required)| *is_required && is_failed_row(chains, member));
+        predecessors.retain(|(member, _)| is_pending(chains, member));
         let after = record.after.filter(|_| key.is_none());
         let key = key.unwrap_or_else(|| {
             let retried = stream_routes.find_record(request_id).filter(|it| is_pending(chains, it));
-            let member = retried.or_else(|| {
-                predecessors
-                    .iter()
-                    .find(|(key, id)| after.is_none() && chains[key].is_last(*id))
-                    .cloned()
-            });
+            let can_join = |((key, id), is_required): &&(ChainMember, bool)| {
+                *is_required && after.is_none() && chains[key].is_last(*id)
+            };
+            let member = retried.or_else(|| Some(predecessors.iter().find(can_join)?.0.clone()));
             member.map_or(ChainKey::Streams(number), |(key, _)| key)
         });
         let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
@@ -133,25 +134,30 @@ impl Chains {
             }
             _ => chain.failed_records.admit_call(request_id),
         };
-        predecessors.retain(|member| member.0 != key);
-        predecessors.extend(chain.find_unlinked_update().map(|id| (key.clone(), id)));
+        predecessors.retain(|(member, _)| member.0 != key);
+        predecessors.extend(chain.find_unlinked_update().map(|id| ((key.clone(), id), true)));
         match is_admitted {
             true => chain.push_entry(number, request_id, !record.streams.is_empty(), caller),
             false => drop(caller.send(Err(Error::PredecessorFailed))),
         }
         if !record.streams.is_empty() {
             let is_needed = |it: &ChainMember| is_pending(chains, it) || is_failed_row(chains, it);
-            stream_routes.insert_record((key.clone(), request_id), &record.streams, is_needed);
+            stream_routes.insert_record(
+                (key.clone(), request_id),
+                &record.streams,
+                |it| is_pending(chains, it),
+                is_needed,
+            );
         }
         if !is_admitted {
             return None;
         }
         let mut prerequisites = Vec::new();
-        for (other_key, id) in &predecessors {
+        for ((other_key, id), is_required) in &predecessors {
             let (sender, receiver) = oneshot::channel();
             let callers = chains.get_mut(other_key).and_then(|chain| chain.join_entry(*id));
             callers.expect("the predecessor is pending").push(sender);
-            prerequisites.push(receiver);
+            prerequisites.push((receiver, *is_required));
         }
         Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
     }

@@ -22,13 +22,13 @@ pub(super) struct StreamRoutes {
 pub(super) type ChainMember = (ChainKey, RequestId);
 
 impl StreamRoutes {
-    /// Returns the last earlier records on which `updates` build. An update that expects no later version
-    /// than the last one competes with it instead, and gets its own outcome.
-    pub fn list_predecessors(&self, updates: &[StreamUpdate]) -> Vec<ChainMember> {
+    /// Returns the last earlier record of each stream, and whether its update builds on that. One that expects
+    /// no later version competes with it instead, and gets its own outcome afterwards.
+    pub fn list_predecessors(&self, updates: &[StreamUpdate]) -> Vec<(ChainMember, bool)> {
         let find_predecessor = |update: &StreamUpdate| {
             let (member, previous) = self.routes.get(&update.name)?;
             let is_successor = update.expected_version.is_none_or(|it| it > previous.unwrap_or(0));
-            is_successor.then(|| member.clone())
+            Some((member.clone(), is_successor))
         };
         updates.iter().filter_map(find_predecessor).collect()
     }
@@ -41,6 +41,7 @@ impl StreamRoutes {
         &mut self,
         member: ChainMember,
         updates: &[StreamUpdate],
+        is_pending: impl Fn(&ChainMember) -> bool,
         is_needed: impl Fn(&ChainMember) -> bool,
     ) {
         if self.chain_keys.len() >= MIN_PRUNING_LENGTH.max(2 * self.pruned_length) {
@@ -50,6 +51,12 @@ impl StreamRoutes {
         }
         self.chain_keys.insert(member.1, member.0.clone());
         for update in updates {
+            // Later updates keep building on the pending one, and not on its competitor.
+            if let [(last, false)] = &self.list_predecessors(std::slice::from_ref(update))[..]
+                && is_pending(last)
+            {
+                continue;
+            }
             self.routes.insert(update.name.clone(), (member.clone(), update.expected_version));
         }
     }

@@ -218,3 +218,30 @@ async fn an_update_follows_a_failure_that_its_caller_has_not_seen() {
     wait_for(client.submit(first)).await.unwrap_err();
     assert!(wait_for(client.submit(build_record(&[("title", 1)]))).await.is_err(), "K590");
 }
+
+#[tokio::test]
+async fn a_competing_update_neither_overtakes_nor_breaks_a_pipeline() {
+    let cluster = Cluster::start().await;
+    let records = [0, 1, 1, 2].map(|version| build_record(&[("title", version)]));
+    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    assert!(
+        matches!(outcomes[..], [Ok(_), Ok(_), Err(Error::StreamRejected(_)), Ok(_)]),
+        "{outcomes:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_row_does_not_pass_one_whose_id_is_recorded_with_other_content() {
+    let cluster = Cluster::start().await;
+    let (client, other) = (cluster.create_client(0), build_record(&[("title", 0)]));
+    wait_for(client.submit(other.clone())).await.unwrap();
+    let rows = [
+        (Record { payload: "changed".into(), ..other }, true),
+        (build_record(&[("title", 1)]), false),
+    ];
+    for (row, is_recorded) in rows {
+        wait_for(wait_for(client.start_row_submission(row, is_recorded)).await.unwrap())
+            .await
+            .unwrap_err();
+    }
+}
