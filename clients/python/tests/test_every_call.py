@@ -20,7 +20,16 @@ import pytest
 
 from devnet import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
 from gateway import Gateway
-from kiravale import AsyncClient, Client, Consortium, EntryKind, Evidence, Record, Signer
+from kiravale import (
+    AsyncClient,
+    Client,
+    Consortium,
+    EntryKind,
+    Evidence,
+    Record,
+    Signer,
+    StreamUpdate,
+)
 from kiravale.encoding import parse_json
 
 DOCUMENT = bytes(200_000)
@@ -32,7 +41,7 @@ LOCAL_COMMANDS = {
     *["keygen", "describe member", "describe auditor", "genesis", "init", "run", "backup"],
     *["restore", "reconstruct-log", "sign", "token", "trust-anchor", "ledger-id", "audit verify"],
     *["checkpoint keys", "verify", "prove-key", "devnet", "demo", "bench", "completions"],
-    "replace-storage-secret",
+    *["replace-storage-secret", "upgrade stage", "upgrade withdraw", "upgrade protocol"],
 }
 #: The fields are those of `Ledger.values`.
 COMMANDS = [
@@ -42,6 +51,7 @@ COMMANDS = [
     f"get --position={{position}} --validator={ROTATED_VALIDATOR}",
     "get --request-id={request_id}",
     "timeline LC-1 --linearizable",
+    "stream title --proof-output=title.json",
     "audit follow --once --state=audit.json",
     "audit compare --validator=3 --end-position={end}",
     "audit damage",
@@ -80,6 +90,7 @@ CONSOLE_ROUTES = [
     "overview",
     "entries-before/{end}",
     "search/trade?text=LC-1",
+    "search/stream?text=title",
     "search/position?text={position}",
     "search/request?text={request_id}",
     "entries/{position}/certificate",
@@ -87,7 +98,7 @@ CONSOLE_ROUTES = [
     "entries/{evidence_position}/evidence",
 ]
 LOCAL_RUST_METHODS = {"skip_failed_records", "new", "get_consortium", "sign_governance"}
-LOCAL_RUST_METHODS |= {"get_failed_request_ids", "fail_record"}
+LOCAL_RUST_METHODS |= {"get_failed_request_ids", "fail_record", "get_last_failure"}
 DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
 
 #: Takes the genesis file of its gateway.
@@ -115,6 +126,8 @@ class Ledger:
         with Client(devnet.read_consortium(), signer) as client:
             records = [Record(EntryKind.PAYMENT_RELEASE, "LC-1", DOCUMENT) for _ in range(10)]
             self.certificate = client.submit_many(records, TIMEOUT_S)[-1]
+            for update in [StreamUpdate("title")] * 2:
+                client.submit(Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"", streams=[update]))
         position = self.certificate.entry.position
         self.values: dict[str, object] = {
             "directory": directory,
@@ -322,6 +335,8 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
         "get_head": lambda it: it.get_head(),
         "get_latest_head": lambda it: it.get_latest_head(),
         "get_timeline": lambda it: it.get_timeline("LC-1"),
+        "get_stream": lambda it: it.get_stream("title"),
+        "prove_stream": lambda it: it.prove_stream("title"),
         "subscribe": lambda it: find_match(
             entry in update.entries async for update in it.subscribe(0, members=["member-0"])
         ),

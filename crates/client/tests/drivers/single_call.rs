@@ -76,6 +76,15 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "find_position" => {
             assert!(client.find_position(entry.timestamp, Position(0)..end).await? < end);
         }
+        "get_stream" => assert_eq!(client.get_stream("title").await?.version, 2),
+        "prove_stream" | "read_earlier_records" => {
+            assert_eq!(client.prove_stream("title").await?.1.entries.len(), 2);
+        }
+        "subscribe_to_streams" => {
+            let times = entry.timestamp..kiravale_types::Timestamp(u64::MAX);
+            let updates = client.subscribe_to_streams(end, Default::default(), times, "member-0");
+            assert!(updates.try_any(async |it| !it.entries.is_empty()).await?);
+        }
         "get_status" => _ = client.get_status().await?,
         "select_validator" => _ = client.select_validator(ValidatorIndex(0)).get_head().await?,
         "submit_evidence" => {
