@@ -18,5 +18,6 @@ show its release.
 include a stream's outcome, which is known only after the check. A member overdraws by at most one entry.
 
 **Refills** are differences of `floor(rate × time)`. Rounding each interval would refill nothing below one byte per block.
+The first version applied a lowered rate back to the last charge, which emptied an idle member's bucket (K596, found by a model-made test).
 
 **Governance** has a fixed bucket of its own, so an exhausted member can still revoke the key that exhausted it.

@@ -44,9 +44,18 @@ pub struct BucketId {
     is_governance: bool,
 }
 
-/// For each bucket, the bytes that it lacked after its last charge, and the time of that.
+/// The last charge of each bucket.
 #[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StorageUsage(Vec<(u64, Timestamp)>);
+pub struct StorageUsage(Vec<LastCharge>);
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct LastCharge {
+    /// The bytes that the bucket lacked afterwards.
+    used_bytes: u64,
+    charged_at: Timestamp,
+    /// The rate at that time. A lower one applies from the next charge, so it takes no refill back.
+    refill_bytes_per_day: u64,
+}
 
 /// The buckets at the next position of one block. The quotas are those of its parent.
 pub struct QuotaMeter<'a> {
@@ -58,7 +67,7 @@ pub struct QuotaMeter<'a> {
 
 #[derive(Clone, Copy)]
 struct Bucket {
-    capacity_bytes: u64,
+    quota: Quota,
     used_bytes: u64,
     is_charged: bool,
 }
@@ -118,7 +127,7 @@ impl<'a> QuotaMeter<'a> {
     /// Returns whether the bucket `id` admits no entry.
     pub fn is_exhausted(&mut self, id: BucketId) -> bool {
         let bucket = self.get_bucket(id);
-        bucket.used_bytes >= bucket.capacity_bytes
+        bucket.used_bytes >= bucket.quota.capacity_bytes
     }
 
     /// Returns whether any bucket is exhausted, which spares the look-up of each signer otherwise.
@@ -148,7 +157,11 @@ impl<'a> QuotaMeter<'a> {
         for (index, bucket) in self.buckets.iter().enumerate() {
             if let Some(bucket) = bucket.filter(|bucket| bucket.is_charged) {
                 usage.resize(usage.len().max(index + 1), Default::default());
-                usage[index] = (bucket.used_bytes, self.now);
+                usage[index] = LastCharge {
+                    used_bytes: bucket.used_bytes,
+                    charged_at: self.now,
+                    refill_bytes_per_day: bucket.quota.refill_bytes_per_day,
+                };
             }
         }
         StorageUsage(usage)
@@ -166,15 +179,17 @@ impl<'a> QuotaMeter<'a> {
                     .get_quotas()
                     .get_quota(member.map_or("", |it| &it.validator.name)),
             };
-            let (used_bytes, charged_at) =
+            let LastCharge { used_bytes, charged_at, refill_bytes_per_day } =
                 parent.storage_usage.0.get(index).copied().unwrap_or_default();
             // A difference of totals loses no fraction of a byte, however short the interval is.
             let count_refill = |time: Timestamp| {
-                u128::from(quota.refill_bytes_per_day) * u128::from(time.0) / DAY_MS
+                u128::from(quota.refill_bytes_per_day.max(refill_bytes_per_day))
+                    * u128::from(time.0)
+                    / DAY_MS
             };
             let refill_bytes = count_refill(now).saturating_sub(count_refill(charged_at));
             let used_bytes = u128::from(used_bytes).saturating_sub(refill_bytes) as u64;
-            Bucket { capacity_bytes: quota.capacity_bytes, used_bytes, is_charged: false }
+            Bucket { quota, used_bytes, is_charged: false }
         })
     }
 }

@@ -44,13 +44,13 @@ impl Chain {
     }
 
     fn set_quota(&mut self, quota: Quota) {
-        let position = self.builder.get_chain_state().header.entry_count;
+        let Header { entry_count: position, timestamp, .. } = self.builder.get_chain_state().header;
         let action = GovernanceAction::SetQuota { member: None, quota };
         let approval = GovernanceEntry::Approve(Proposal::compute_id(Position(position), &action));
         let entries = [GovernanceEntry::Propose(action), approval.clone(), approval];
         let requests = (CONSORTIUM.governance_keys.iter().zip(&entries))
             .map(|(key, entry)| CONSORTIUM.sign_governance_entry(key, position.into(), entry));
-        assert_eq!(self.commit_requests(&Vec::from_iter(requests), 0).entries.len(), 3);
+        assert_eq!(self.commit_requests(&Vec::from_iter(requests), timestamp.0).entries.len(), 3);
     }
 }
 
@@ -68,6 +68,16 @@ fn a_quota_of_zero_refuses_records_but_not_governance() {
     chain.set_quota(Quota { capacity_bytes: 1, refill_bytes_per_day: u64::MAX });
     let block = chain.commit_requests(&[sign_payload(0, 1, 0), sign_payload(0, 1, 0)], 9);
     assert_eq!(block.skipped[0].reason, SkipReason::Duplicate(Position(6)));
+}
+
+#[test]
+fn a_lower_rate_takes_no_earlier_refill_back() {
+    let mut chain = Chain::new();
+    chain.commit_requests(&[sign_payload(0, 1, 5000)], 1);
+    chain.commit_requests(&[sign_payload(1, 2, 0)], DAY_MS);
+    chain.set_quota(Quota { capacity_bytes: 1000, refill_bytes_per_day: 0 });
+    assert_eq!(chain.commit_requests(&[sign_payload(0, 3, 5000)], DAY_MS).entries.len(), 1);
+    assert_eq!(chain.commit_requests(&[sign_payload(0, 4, 0)], 9 * DAY_MS).entries.len(), 0);
 }
 
 #[test]

@@ -446,7 +446,12 @@ fn voted_block_may_skip_evidence_with_two_owners() {
         };
         let current = script.build_block(0, &draft).unwrap().header;
         assert_eq!(current.entry_count, 1);
-        let voted = Header { entry_count: 0, tree_root: parent.header.tree_root, ..current };
+        let voted = Header {
+            entry_count: 0,
+            tree_root: parent.header.tree_root,
+            inputs_digest: draft.inputs.compute_earlier_digest(),
+            ..current
+        };
         let draft = BlockDraft { voted_hash: Some(voted.compute_hash()), ..draft };
         assert_eq!(script.build_block(0, &draft).unwrap().header, voted);
         Ok(())
