@@ -12,7 +12,7 @@ missed it, a replica and a restart after a power loss share one path.
 | A candidate whose Match arrives meanwhile | It waits for the next set | It would join without the binary, as one more fault |
 | How an old binary finds the new one | The links `staged-binary` and `active-binary` | A field of the ledger or of `config.toml`: the old binary may no longer read those |
 | Is the staged file still usable? | It is executed every 2 s, and withdrawn if that fails | A stored digest, which misses a deleted library, and forbids a corrected build at that path |
-| Who may name the binary? | It must be outside the data directory, and not writable by all users | A MAC: the old binary would need the storage secret in a future format |
+| Who may name the binary? | It must be outside the data directory, and no unrelated user may own it or a directory above it | A MAC: the old binary would need the storage secret in a future format |
 
 **Test.** `KIRAVALE_NEXT_PROTOCOL` builds the same source with the next number. `system_tests/test_upgrade.py` (model-made) activates that on seven validators:
 with two that lie about their staging and vanish, two that miss the seal, and a power loss on all at each step. It cannot test a migration, because none exists yet.

@@ -21,3 +21,4 @@ include a stream's outcome, which is known only after the check. A member overdr
 The first version applied a lowered rate back to the last charge, which emptied an idle member's bucket (K596, found by a model-made test).
 
 **Governance** has a fixed bucket of its own, so an exhausted member can still revoke the key that exhausted it.
+Rejoins have a third. The plan exempted all system entries, but a model-made review found that nothing else bounds these.

@@ -196,7 +196,17 @@ def test_all_validators_lose_power_at_each_step(cluster: Cluster, last_step: str
 def test_an_unusable_binary_is_refused_or_withdrawn(cluster: Cluster) -> None:
     option, inside_path = cluster.get_directory_option(0), cluster.get_data_directory(0) / "next"
     shutil.copy(NEXT_EXECUTABLE, inside_path)
+    hung_path, foreign_path = (cluster.working_directory / name for name in ["hung", "foreign"])
+    for script_path in [hung_path, foreign_path]:
+        script_path.write_text("#!/bin/sh\nexec sleep 1000\n")
+        script_path.chmod(0o755)
+    if os.geteuid() == 0:
+        os.chown(foreign_path, 12345, -1)
+    else:
+        foreign_path.chmod(0o777)
     for path, message in [
+        (hung_path, "did not end within"),
+        (foreign_path, "run `ch"),
         (EXECUTABLE, "needs only a restart"),
         ("/bin/true", "no working kiravale binary"),
         ("missing", "cannot find"),

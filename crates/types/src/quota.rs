@@ -1,5 +1,5 @@
-//! Storage quotas (R7): each member has one token bucket for its records, and one for its governance
-//! entries. A bucket admits an entry of any size unless it is empty, so small entries cannot starve a large one.
+//! Storage quotas (R7): each member has token buckets for its records, its governance entries and its
+//! Rejoins. A bucket admits an entry of any size unless it is empty, so small entries cannot starve a large one.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ const DAY_MS: u128 = 24 * 3600 * 1000;
 const DEFAULT_QUOTA: Quota =
     Quota { capacity_bytes: 50_000_000_000, refill_bytes_per_day: 5_000_000_000 };
 /// No quorum can change it, so none can lock the members out of governance.
-const GOVERNANCE_QUOTA: Quota =
+const SYSTEM_QUOTA: Quota =
     Quota { capacity_bytes: 100_000_000, refill_bytes_per_day: 100_000_000 };
 /// The state of one stream in the index.
 const STREAM_STATE_BYTES: u64 = 96;
@@ -41,8 +41,18 @@ pub struct QuotaSettings {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BucketId {
     member: RegistryIndex,
-    is_governance: bool,
+    kind: BucketKind,
 }
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum BucketKind {
+    Records,
+    Governance,
+    Rejoins,
+}
+
+const BUCKET_KINDS: [BucketKind; 3] =
+    [BucketKind::Records, BucketKind::Governance, BucketKind::Rejoins];
 
 /// The last charge of each bucket.
 #[derive(Debug, Default, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,7 +105,7 @@ impl QuotaSettings {
 }
 
 impl BucketId {
-    /// Returns the bucket that pays for `request`, or `None` for a validator's entry. `client_member` is
+    /// Returns the bucket that pays for `request`, or `None` if other rules bound its kind. `client_member` is
     /// [`Registry::find_client_member`] of its signer.
     pub fn find_bucket(
         request: &Request,
@@ -103,18 +113,21 @@ impl BucketId {
         registry: &Registry,
     ) -> Option<Self> {
         if let Some(member) = client_member {
-            return Some(Self { member, is_governance: false });
+            return Some(Self { member, kind: BucketKind::Records });
         }
-        let is_member_entry = request.get_kind() == EntryKind::Governance
-            && GovernanceEntry::decode(request.get_payload())
-                .is_ok_and(|it| !it.is_validator_entry());
-        let member =
-            is_member_entry.then(|| registry.find_member_index(&request.get_client()))??;
-        Some(Self { member, is_governance: true })
+        let is_member_entry = || {
+            GovernanceEntry::decode(request.get_payload()).is_ok_and(|it| !it.is_validator_entry())
+        };
+        let kind = match request.get_kind() {
+            EntryKind::Governance if is_member_entry() => BucketKind::Governance,
+            EntryKind::Rejoin => BucketKind::Rejoins,
+            _ => return None,
+        };
+        Some(Self { member: registry.find_member_index(&request.get_client())?, kind })
     }
 
     fn get_index(self) -> usize {
-        2 * self.member.0 as usize + usize::from(self.is_governance)
+        BUCKET_KINDS.len() * self.member.0 as usize + self.kind as usize
     }
 }
 
@@ -135,9 +148,7 @@ impl<'a> QuotaMeter<'a> {
         let mut members =
             (0..self.parent.registry.get_members().len() as u32).rev().map(RegistryIndex);
         members.any(|member| {
-            [true, false]
-                .into_iter()
-                .any(|is_governance| self.is_exhausted(BucketId { member, is_governance }))
+            BUCKET_KINDS.into_iter().any(|kind| self.is_exhausted(BucketId { member, kind }))
         })
     }
 
@@ -172,9 +183,9 @@ impl<'a> QuotaMeter<'a> {
         self.buckets.resize(self.buckets.len().max(index + 1), None);
         self.buckets[index].get_or_insert_with(|| {
             let member = parent.registry.get_members().get(id.member.0 as usize);
-            let quota = match id.is_governance {
-                true => GOVERNANCE_QUOTA,
-                false => parent
+            let quota = match id.kind {
+                BucketKind::Governance | BucketKind::Rejoins => SYSTEM_QUOTA,
+                BucketKind::Records => parent
                     .registry
                     .get_quotas()
                     .get_quota(member.map_or("", |it| &it.validator.name)),

@@ -3,8 +3,8 @@
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
-use kiravale_types::quota::{Quota, StorageUsage};
-use kiravale_types::{BlockDraft, Header, Position, Request, Timestamp};
+use kiravale_types::quota::{BucketId, Quota, QuotaMeter, StorageUsage};
+use kiravale_types::{BlockDraft, EntryKind, Header, Position, Request, RequestContent, Timestamp};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -78,6 +78,28 @@ fn a_lower_rate_takes_no_earlier_refill_back() {
     chain.set_quota(Quota { capacity_bytes: 1000, refill_bytes_per_day: 0 });
     assert_eq!(chain.commit_requests(&[sign_payload(0, 3, 5000)], DAY_MS).entries.len(), 1);
     assert_eq!(chain.commit_requests(&[sign_payload(0, 4, 0)], 9 * DAY_MS).entries.len(), 0);
+}
+
+#[test]
+fn rejoins_exhaust_a_bucket_that_no_other_entry_uses() {
+    let (committee, key) = (&CONSORTIUM.committee, &CONSORTIUM.validator_keys[0]);
+    let content =
+        RequestContent { kind: EntryKind::Rejoin, ..TestConsortium::build_content(1, b"") };
+    let rejoin = Request::sign(*committee.get_ledger_id(), key, &content).unwrap();
+    let cancellation = CONSORTIUM.sign_governance_entry(
+        &CONSORTIUM.governance_keys[0],
+        1,
+        &GovernanceEntry::Cancel,
+    );
+    let state = Chain::new().builder.get_chain_state().clone();
+    let buckets = [&rejoin, &cancellation, &sign_payload(0, 1, 0)].map(|request| {
+        let member = state.registry.find_client_member(&request.get_client());
+        BucketId::find_bucket(request, member, &state.registry).unwrap()
+    });
+    let mut meter = QuotaMeter::new(&state, Timestamp(0));
+    (0..=100_000_000 / rejoin.as_bytes().len())
+        .for_each(|_| meter.charge_entry(buckets[0], &rejoin));
+    assert_eq!(buckets.map(|id| meter.is_exhausted(id)), [true, false, false]);
 }
 
 #[test]

@@ -6,13 +6,15 @@
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::{fs, io};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{Disk, FileSystem};
 use kiravale_types::governance::PROTOCOL_VERSION;
 
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const STAGED_LINK: &str = "staged-binary";
 pub(crate) const ACTIVE_LINK: &str = "active-binary";
 
@@ -36,13 +38,10 @@ impl NextBinary {
             !directories.filter_map(|it| it.canonicalize().ok()).any(|it| path.starts_with(it)),
             "{path:?} is inside the data directory; install it outside"
         );
-        ensure!(
-            path.metadata()?.mode() & 0o002 == 0,
-            "every user can modify {path:?}; run `chmod o-w`"
-        );
+        check_writers(&path)?;
         let mut command = Command::new(&path);
         command.args(["upgrade", "protocol"]).current_dir("/").stdin(Stdio::null());
-        let output = command.output().with_context(|| format!("cannot execute {path:?}"))?;
+        let output = run_probe(command).with_context(|| format!("cannot execute {path:?}"))?;
         let protocol = String::from_utf8_lossy(&output.stdout).trim().parse().ok();
         let protocol = (protocol.filter(|_| output.status.success())).with_context(|| {
             format!("{path:?} is no working kiravale binary of release 0.4.0 or later")
@@ -72,6 +71,36 @@ impl NextBinary {
         };
         binary.map(Some).with_context(|| format!("cannot use the symbolic link {link_path:?}"))
     }
+}
+
+/// Fails if `path` or a directory above it is open to all users, or belongs to a user who could not
+/// replace this process' code already.
+fn check_writers(path: &Path) -> Result<()> {
+    let trusted_ids = [0, rustix::process::geteuid().as_raw()];
+    for path in path.ancestors() {
+        let (owner_id, mode) = path.metadata().map(|it| (it.uid(), it.mode()))?;
+        ensure!(
+            trusted_ids.contains(&owner_id),
+            "{path:?} belongs to user {owner_id}; run `chown root`"
+        );
+        let is_sticky = path.is_dir() && mode & 0o1000 != 0;
+        ensure!(mode & 0o002 == 0 || is_sticky, "every user can modify {path:?}; run `chmod o-w`");
+    }
+    Ok(())
+}
+
+/// Like [`Command::output`] for a short output, but kills the process after [`PROBE_TIMEOUT`].
+fn run_probe(mut command: Command) -> Result<Output> {
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let deadline = Instant::now() + PROBE_TIMEOUT;
+    while child.try_wait()?.is_none() {
+        if Instant::now() >= deadline {
+            child.kill().and_then(|()| child.wait())?;
+            anyhow::bail!("it did not end within {PROBE_TIMEOUT:?}");
+        }
+        thread::sleep(Duration::from_millis(2));
+    }
+    Ok(child.wait_with_output()?)
 }
 
 /// Durably makes `path` the staged binary, or removes the link if it is `None`.
