@@ -36,6 +36,8 @@ SUBSTITUTIONS = [
     (r"cargo install --locked cargo-fuzz", ":"),
     (r"(crates/fuzz/libfuzzer/run) (\w+).*", r"test -x \1; ls crates/fuzz/src/targets/\2*"),
     (r"tools/run_mutants.py", r"\g<0> --check"),
+    # Its smallest ledger has a million records, and takes minutes.
+    (r"--limit-page-cache", r"\g<0> --help"),
     # The scale.
     (r"/dev/shm", "$PWD"),
     (r"--inputs large", "--inputs one"),
@@ -78,6 +80,7 @@ def checkout(tmp_path: Path) -> Iterator[Consortium]:
         pytest.param(read_examples("guarantees.md"), id="guarantees"),
         pytest.param(read_examples("history-format.md"), id="history-format"),
         pytest.param(read_examples("load-simulator.md"), id="load-simulator"),
+        pytest.param(read_examples("capacity.md"), id="capacity"),
         pytest.param(read_examples("performance.md"), id="performance"),
         pytest.param(read_examples("testing.md"), id="testing"),
     ],

@@ -86,6 +86,7 @@ fn pause_of_a_mode_switch_costs_no_hedge_no_survey_and_no_grant() {
     model.run_load(8000, 10_000, 700);
     model.drain_requests();
     assert_eq!(count_delayed_uploads(&model, Duration::ZERO), 0);
+    assert!(model.standby_query_count <= 65, "each client tests its standby at most once");
     assert_eq!((model.get_upload_count(), model.status_query_count), (model.requests.len(), 0));
 }
 

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rustix::process::DumpableBehavior;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
 use signal_hook::iterator::Signals;
+use signal_hook::low_level::exit as exit_immediately;
 use tracing::Level;
 
 use crate::Node;
@@ -38,8 +39,8 @@ pub struct RunOptions {
 pub struct LoggedFailure;
 
 /// Runs the validator of `data_directory` until SIGTERM or SIGINT. It creates its own threads and
-/// tokio runtime, logs to standard error, and makes a panic in any thread end the process. The
-/// process ends at most 2 s after this function returns, even if the caller blocks on its output.
+/// tokio runtime, logs to standard error, and makes a panic in any thread end the process. It
+/// returns only an error, and the process then ends within 2 s, even if the caller blocks on its output.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
     let signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGUSR1])?;
     abort_on_panic(options.logs_json);
@@ -60,8 +61,12 @@ pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
         error
     });
     let exit_code = result.is_err().into();
-    schedule_exit(move || process::exit(exit_code));
+    schedule_exit(move || exit_immediately(exit_code));
     close_log();
+    if result.is_ok() {
+        // The threads of an unfinished start still run, and can abort once a C library's exit handler has.
+        exit_immediately(0);
+    }
     result
 }
 
