@@ -161,7 +161,9 @@ class Benchmark:
 
 def find_return_delay(report: dict[str, Any], fault: dict[str, Any]) -> float:
     # A set change skips an epoch, which the report lists at the time of the next one.
-    modes = {float(it["at_s"] - fault["at_s"]): it["to"] for it in report["mode_switches"]}
+    modes = {
+        float(it["at_s"] - fault["at_s"]): it["to"] for it in report["mode_switches"]
+    }
     delays = (delay for delay, mode in modes.items() if mode == "optimistic")
     return min((delay for delay in delays if delay > 0), default=float("inf"))
 
