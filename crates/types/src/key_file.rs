@@ -15,6 +15,11 @@ const MAX_KEY_FILE_BYTES: u64 = 4096;
 /// Writes `key` to a new file that only its owner can read. It fails if `path` exists.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> io::Result<()> {
     let pem = key.0.to_pkcs8_pem_v1(Default::default()).map_err(io::Error::other)?;
+    write_private_pem(path, &pem)
+}
+
+/// Like [`write_key_file`], for a key of any algorithm.
+pub fn write_private_pem(path: &Path, pem: &str) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(pem.as_bytes())?;
     file.sync_all()
@@ -23,12 +28,14 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> io::Result<()> {
 /// Reads a key file. It refuses a file that other users can access. The group may read one that is
 /// read-only or has another owner, as secret stores provide them. An error names `path`.
 pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
-    File::open(path).and_then(read_key).map_err(|error| {
+    read_private_pem(path).and_then(|pem| parse_key(&pem)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot read key file {path:?}: {error}"))
     })
 }
 
-fn read_key(file: File) -> io::Result<SecretKey> {
+/// Returns the PEM block of a private key file, after the permission check of [`read_key_file`].
+pub fn read_private_pem(path: &Path) -> io::Result<String> {
+    let file = File::open(path)?;
     let metadata = file.metadata()?;
     let mode = metadata.mode() & 0o777;
     let is_provisioned = mode & 0o200 == 0 || metadata.uid() != rustix::process::geteuid().as_raw();
@@ -37,7 +44,11 @@ fn read_key(file: File) -> io::Result<SecretKey> {
             format!("key file has mode {mode:04o}, expected 0600 or 0440; run `chmod 600` on it");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
-    SigningKey::from_pkcs8_pem(&read_pem(file, "PRIVATE KEY")?).map(SecretKey).map_err(|error| {
+    read_pem(file, "PRIVATE KEY")
+}
+
+fn parse_key(pem: &str) -> io::Result<SecretKey> {
+    SigningKey::from_pkcs8_pem(pem).map(SecretKey).map_err(|error| {
         let message = format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
         io::Error::new(io::ErrorKind::InvalidData, message)
     })

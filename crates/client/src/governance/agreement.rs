@@ -57,7 +57,9 @@ fn find_agreed_value<T: PartialEq + Clone>(values: &[T], fault_limit: usize) -> 
 
 #[cfg(test)]
 mod tests {
-    use kiravale_types::governance::GovernanceAction;
+    use kiravale_types::governance::{
+        EncryptionPublicKey, GovernanceAction, KeyHolder, RegisteredEncryptionKey,
+    };
     use kiravale_types::{Position, PublicKey, Timestamp};
 
     use super::*;
@@ -74,6 +76,7 @@ mod tests {
         RegistryView {
             protocol: Default::default(),
             quotas: Default::default(),
+            encryption_keys: Vec::new(),
             entry_count: 1,
             set_number: 0,
             approval_quorum: 3,
@@ -89,6 +92,23 @@ mod tests {
         let views = [(2, "b"), (3, "c"), (4, "d")];
         let views = views.map(|(number, name)| build_view(&[1, number], &["a", name]));
         assert_eq!(merge_views(&views, 1), Some(build_view(&[1], &["a"])));
+    }
+
+    #[test]
+    fn false_views_neither_substitute_nor_hide_an_encryption_key() {
+        let build_key_view = |seed: Option<u8>| {
+            let key = seed.map(|seed| RegisteredEncryptionKey {
+                holder: KeyHolder::Member("a".into()),
+                encryption_key: EncryptionPublicKey([seed; 32]),
+                position: Position(0),
+            });
+            RegistryView { encryption_keys: Vec::from_iter(key), ..build_view(&[], &[]) }
+        };
+        for false_seed in [Some(9), None] {
+            let views = [false_seed, false_seed, Some(1), Some(1), Some(1)].map(build_key_view);
+            assert!((1..5).all(|view_count| merge_views(&views[..view_count], 2).is_none()));
+            assert_eq!(merge_views(&views, 2), Some(build_key_view(Some(1))));
+        }
     }
 
     #[test]

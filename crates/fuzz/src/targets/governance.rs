@@ -3,8 +3,8 @@
 use kiravale_types::encoding::{decode, encode, format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{
-    EntryLocation, GovernanceAction, GovernanceEntry, Proposal, ProvenKey, RegistryView,
-    ValidatorKeys,
+    EncryptionPublicKey, EntryLocation, GovernanceAction, GovernanceEntry, KeyHolder, Proposal,
+    ProvenKey, RegistryView, ValidatorKeys,
 };
 use kiravale_types::limits::MIN_VALIDATOR_COUNT;
 use kiravale_types::{
@@ -75,6 +75,10 @@ impl Target for GovernanceEntryTarget {
             Action::SuspendValidator { member: get_name() },
             Action::RotateValidatorKey { member: get_name(), keys },
             Action::AddAuditor { auditor: "auditor".into(), public_key },
+            Action::RegisterEncryptionKey {
+                holder: KeyHolder::Member(get_name()),
+                encryption_key: EncryptionPublicKey([9; 32]),
+            },
         ];
         let entries =
             actions.map(GovernanceEntry::Propose).into_iter().chain([GovernanceEntry::Cancel]);

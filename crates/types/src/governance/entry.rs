@@ -6,7 +6,7 @@ use std::num::NonZeroU16;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::DamageRecord;
+use super::{DamageRecord, EncryptionPublicKey, KeyHolder};
 use crate::encoding::{decode, encode};
 use crate::limits::MAX_ADDRESS_BYTES;
 use crate::quota::Quota;
@@ -119,6 +119,12 @@ pub enum GovernanceAction {
         member: Option<String>,
         quota: Quota,
     },
+    /// It replaces the holder's previous key.
+    RegisterEncryptionKey {
+        #[serde(flatten)]
+        holder: KeyHolder,
+        encryption_key: EncryptionPublicKey,
+    },
 }
 
 /// A key with its holder's consent to its registration by one member. Without that proof, a member
@@ -216,6 +222,7 @@ impl GovernanceAction {
             Self::RegisterClient { member, .. }
             | Self::RevokeClient { member, .. }
             | Self::ReplaceGovernanceKey { member, .. }
+            | Self::RegisterEncryptionKey { holder: KeyHolder::Member(member), .. }
             | Self::ChangeAddresses { member, .. } => Some(member),
             _ => None,
         }

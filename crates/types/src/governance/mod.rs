@@ -2,6 +2,7 @@
 //! they produce.
 
 mod damage;
+mod encryption_keys;
 mod entry;
 mod history_length;
 mod member_proof;
@@ -14,6 +15,7 @@ mod set_change;
 mod view;
 
 pub use damage::{DamageRecord, DamageSummary};
+pub use encryption_keys::{EncryptionPublicKey, KeyHolder, RegisteredEncryptionKey};
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;

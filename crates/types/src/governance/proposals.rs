@@ -48,6 +48,7 @@ impl GovernanceAction {
             | Self::ReinstateValidator { member }
             | Self::RotateValidatorKey { member, .. } => Some(Subject::Member(member)),
             Self::SetQuota { member, .. } => member.as_deref().map(Subject::Member),
+            Self::RegisterEncryptionKey { holder, .. } => Some(holder.get_subject()),
             Self::RemoveAuditor { auditor }
             | Self::SuspendAuditor { auditor }
             | Self::ReinstateAuditor { auditor } => Some(Subject::Auditor(auditor)),

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+use super::encryption_keys::EncryptionKeys;
 use super::member_proof::ProofIndex;
 use super::{DamageSummary, Proposal, ProtocolState, SetMember, ValidatorKeys};
 use crate::limits::MAX_VALIDATOR_COUNT;
@@ -36,6 +37,7 @@ pub struct Registry {
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
     pub(super) protocol: ProtocolState,
     pub(super) quotas: QuotaSettings,
+    pub(super) encryption_keys: EncryptionKeys,
 }
 
 /// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
@@ -175,6 +177,7 @@ impl Registry {
             damage_summaries: BTreeMap::new(),
             quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
+            encryption_keys: EncryptionKeys::default(),
         }
     }
 
@@ -192,6 +195,7 @@ impl Registry {
             damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
             quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
+            encryption_keys: EncryptionKeys::default(),
         };
         // No rule reads the last field of that format.
         Option::<Position>::deserialize_reader(reader)?;

@@ -42,7 +42,9 @@ impl Registry {
             Ok(
                 GovernanceEntry::StageProtocol(_)
                 | GovernanceEntry::Propose(
-                    GovernanceAction::ActivateProtocol { .. } | GovernanceAction::SetQuota { .. },
+                    GovernanceAction::ActivateProtocol { .. }
+                    | GovernanceAction::SetQuota { .. }
+                    | GovernanceAction::RegisterEncryptionKey { .. },
                 ),
             ) if rules <= RuleVersion::Third => Err(GovernanceError::Malformed),
             Ok(GovernanceEntry::Propose(action)) if !is_current => {

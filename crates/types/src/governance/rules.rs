@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use super::encryption_keys::MAX_DAILY_REGISTRATION_COUNT;
 use super::member_proof::Authorization;
 use super::proposals::Subject;
 use super::registry::KeyRecord;
 use super::{
-    AuditorRecord, GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, ProvenKey,
-    Registry, SetMember, Suspension, ValidatorKeys,
+    AuditorRecord, GovernanceAction, GovernanceEntry, KeyHolder, MemberRecord, MemberStatus,
+    ProvenKey, Registry, SetMember, Suspension, ValidatorKeys,
 };
 use crate::committee::compute_quorum;
 use crate::limits::{
@@ -90,6 +91,10 @@ pub enum GovernanceError {
     )]
     ReplacementLimit,
     #[error(
+        "the member has registered {MAX_DAILY_REGISTRATION_COUNT} encryption keys today; another member must propose the next key"
+    )]
+    EncryptionKeyLimit,
+    #[error(
         "the validator count would be below {MIN_VALIDATOR_COUNT} or above {MAX_VALIDATOR_COUNT}"
     )]
     ValidatorCount,
@@ -142,6 +147,9 @@ impl Registry {
                 }
                 let is_within_limit = !self.exceeds_registration_limit(&action);
                 require(is_within_limit, GovernanceError::RegistrationLimit)?;
+                if self.encryption_keys.exceeds_daily_limit(&action, location.timestamp) {
+                    return Err(GovernanceError::EncryptionKeyLimit);
+                }
                 self.check_action(&action, location)?;
                 self.proof_index.record_action(&action, vec![authorization]);
                 self.execute_action(action, location);
@@ -304,6 +312,13 @@ impl Registry {
             Action::SetQuota { member, .. } => {
                 member.iter().try_for_each(|name| self.find_active_member(name).map(drop))
             }
+            Action::RegisterEncryptionKey { holder, encryption_key } => {
+                require(encryption_key.is_registrable(), Error::InvalidKey)?;
+                match holder {
+                    KeyHolder::Member(name) => self.find_active_member(name).map(drop),
+                    KeyHolder::Auditor(name) => self.find_auditor(name).map(drop),
+                }
+            }
             Action::RemoveAuditor { auditor } => self.find_auditor(auditor).map(drop),
             Action::SuspendAuditor { auditor } => {
                 require(!self.find_auditor(auditor)?.is_suspended, Error::AlreadySuspended)
@@ -354,6 +369,7 @@ impl Registry {
                 }
                 self.discard_approvals(&member);
                 self.mark_obsolete_proposals(Subject::Member(&member));
+                self.encryption_keys.remove_key(&KeyHolder::Member(member));
             }
             Action::SuspendValidator { member } => {
                 self.get_checked_member(&member).1.suspension = Some(Suspension::Suspended);
@@ -383,11 +399,15 @@ impl Registry {
                 self.auditors.retain(|record| record.public_key != public_key);
                 self.revoke_key(&public_key);
                 self.mark_obsolete_proposals(Subject::Auditor(&auditor));
+                self.encryption_keys.remove_key(&KeyHolder::Auditor(auditor));
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
             Action::ActivateProtocol { protocol } => self.protocol.approve_protocol(protocol),
             Action::SetQuota { member, quota } => self.quotas.set_quota(member, quota),
+            Action::RegisterEncryptionKey { holder, encryption_key } => {
+                self.encryption_keys.register_key(holder, encryption_key, location);
+            }
         }
     }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{AuditorRecord, MemberRecord, MemberStatus, Proposal, ProtocolState};
+use super::{
+    AuditorRecord, MemberRecord, MemberStatus, Proposal, ProtocolState, RegisteredEncryptionKey,
+};
 use crate::quota::QuotaSettings;
 use crate::{ChainState, PublicKey, Role, Timestamp};
 
@@ -30,6 +32,8 @@ pub struct RegistryView {
     pub protocol: ProtocolState,
     /// The storage quotas.
     pub quotas: QuotaSettings,
+    /// The current encryption keys.
+    pub encryption_keys: Vec<RegisteredEncryptionKey>,
 }
 
 impl RegistryView {
@@ -54,6 +58,7 @@ impl RegistryView {
             proposals: registry.report_proposals(now),
             protocol: registry.get_protocol_state().clone(),
             quotas: registry.get_quotas().clone(),
+            encryption_keys: registry.encryption_keys.list_keys(),
         }
     }
 

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::{
-    GovernanceAction, GovernanceEntry, MemberRecord, MemberStatus, Proposal, RegistryView,
-    SetChange, Suspension,
+    GovernanceAction, GovernanceEntry, KeyHolder, MemberRecord, MemberStatus, Proposal,
+    RegistryView, SetChange, Suspension,
 };
 use kiravale_types::{Committee, Entry, EntryKind};
 use serde_json::json;
@@ -32,6 +32,7 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
         lines.push(format!("{index:>3}  {}: {}", escape_text(name), describe_status(member)));
         lines.push(format_field("public_key", member.validator.keys.public_key));
         lines.push(format_field("governance_key", member.governance_key));
+        lines.extend(format_encryption_key(view, &KeyHolder::Member(name.clone())));
         let quota = view.quotas.get_quota(name);
         let [capacity_mb, refill_mb] =
             [quota.capacity_bytes, quota.refill_bytes_per_day].map(|it| it as f64 / 1e6);
@@ -45,6 +46,7 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
         let status = if auditor.is_suspended { "suspended" } else { "active" };
         lines.push(format!("Auditor {}: {status}", escape_text(&auditor.name)));
         lines.push(format_field("public_key", auditor.public_key));
+        lines.extend(format_encryption_key(view, &KeyHolder::Auditor(auditor.name.clone())));
     }
     lines.extend(view.clients.iter().map(|key| format!("Client {key}")));
     for proposal in &view.proposals {
@@ -110,6 +112,11 @@ fn collect_fields(object: &serde_json::Value, fields: &mut Vec<(String, String)>
             None => collect_fields(value, fields),
         }
     }
+}
+
+fn format_encryption_key(view: &RegistryView, holder: &KeyHolder) -> Option<String> {
+    let registered = view.encryption_keys.iter().find(|it| it.holder == *holder)?;
+    Some(format_field("encryption_key", registered.encryption_key))
 }
 
 fn format_field(name: &str, value: impl ToString) -> String {
