@@ -10,12 +10,13 @@ use super::stream_fields::StreamFields;
 use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name, parse_kind};
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
-const COLUMN_NAMES: [&str; 9] = [
+const COLUMN_NAMES: [&str; 10] = [
     "kind",
     "trade_id",
     "payload",
     "payload_base64",
     "request_id",
+    "after",
     "stream",
     "expected_version",
     "writers",
@@ -151,7 +152,8 @@ impl Header {
                 }
             }
         }
-        let [kind, trade_id, payload, payload_base64, request_id, stream_cells @ ..] = values;
+        let [kind, trade_id, payload, payload_base64, request_id, after, stream_cells @ ..] =
+            values;
         let streams = StreamFields::parse_cells(stream_cells)?.into_updates()?;
         if self.is_padded && payload.as_ref().is_some_and(|text| text != text.trim_matches(' ')) {
             return Err("the header has spaces around its names, so the spaces around this \
@@ -159,6 +161,6 @@ impl Header {
                 .into());
         }
         let (kind, trade_id) = (kind.unwrap_or_default(), trade_id.unwrap_or_default());
-        Ok(Fields { kind, trade_id, payload, payload_base64, request_id, streams })
+        Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams })
     }
 }

@@ -27,7 +27,7 @@ pub struct Import {
     id: ImportId,
     /// A hash of the rows that does not depend on their order.
     row_sum: u128,
-    /// The first row that has a derived id and no stream, and is the first of its trade. Recording it before all
+    /// The first row that has a derived id, no stream and no `after`, and is the first of its trade. Recording it before all
     /// others keeps the order of every trade, and every explicit id.
     opening_row: Option<Record>,
     /// Those of the rows before `opening_row`. A collision only selects a later row.
@@ -87,6 +87,7 @@ impl Import {
             && self.trade_hashes.insert(self.trade_hashes.hasher().hash_one(trade_id))
             && *has_derived_id
             && streams.is_empty()
+            && record.after.is_none()
         {
             self.opening_row = Some(record.clone());
         }
@@ -158,6 +159,6 @@ pub(super) fn hash_content(
 }
 
 /// Returns the first bytes of `digest`, marked as a version 8 UUID.
-fn encode_uuid(digest: Digest) -> RequestId {
+pub(super) fn encode_uuid(digest: Digest) -> RequestId {
     uuid::Builder::from_custom_bytes(RequestId::from_digest(&digest).0).into_uuid().into()
 }

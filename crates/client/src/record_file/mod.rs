@@ -4,6 +4,7 @@ mod csv;
 mod import;
 #[cfg(test)]
 mod import_tests;
+mod keyed_record;
 mod lines;
 mod stream_fields;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use serde_json::value::RawValue;
 use self::csv::{Header, has_open_quote, is_row_like};
 use self::import::hash_content;
 pub use self::import::{Import, ImportId};
+pub use self::keyed_record::{parse_idempotency_key, parse_keyed_record};
 use self::lines::LineReader;
 use self::stream_fields::StreamFields;
 use crate::{Record, StreamUpdate, Writers};
@@ -31,7 +33,7 @@ pub const MISSING_ID_MESSAGE: &str = "the row has no request_id";
 /// The most rows of one file. The reader keeps about 50 bytes per row.
 const MAX_ROW_COUNT: usize = 20_000_000;
 /// It admits the largest payload with every byte as a JSON escape sequence.
-const MAX_ROW_BYTES: usize = 2 << 20;
+pub const MAX_ROW_BYTES: usize = 2 << 20;
 /// A CSV header must be among this many lines, after titles and blank lines.
 const MAX_HEADER_LINE_NUMBER: u64 = 20;
 const FORMAT_MESSAGE: &str = "expected one JSON object per line, or a CSV header with the columns kind, trade_id and payload";
@@ -50,6 +52,8 @@ pub struct RecordReader<R> {
     line_numbers: HashMap<RequestId, u64>,
     /// For content that has repeated: its first id, and its number of repetitions.
     repetition_counts: HashMap<RequestId, u64>,
+    /// The first line of each `after` that names no earlier row.
+    external_predecessors: HashMap<RequestId, u64>,
 }
 
 /// A record and the line on which it starts, from 1.
@@ -87,6 +91,7 @@ struct Fields {
     payload: Option<String>,
     payload_base64: Option<String>,
     request_id: Option<String>,
+    after: Option<String>,
     streams: Vec<StreamUpdate>,
 }
 
@@ -100,6 +105,7 @@ struct JsonRow<'a> {
     #[serde(default, deserialize_with = "deserialize_present")]
     payload_base64: Option<Option<String>>,
     request_id: Option<String>,
+    after: Option<String>,
     stream: Option<String>,
     expected_version: Option<u64>,
     writers: Option<Writers>,
@@ -115,6 +121,7 @@ impl<R: BufRead> RecordReader<R> {
             import_id,
             line_numbers: HashMap::new(),
             repetition_counts: HashMap::new(),
+            external_predecessors: HashMap::new(),
         }
     }
 
@@ -190,15 +197,40 @@ impl<R: BufRead> RecordReader<R> {
         if let Some(earlier) = self.line_numbers.insert(request_id, line_number) {
             return Err(format!("request_id {request_id} is also that of line {earlier}"));
         }
+        let after = self.parse_after(fields.after.as_deref(), request_id, line_number)?;
         let record = Record {
             request_id,
             kind,
             trade_id,
             payload: payload.into(),
-            after: None,
+            after,
             streams: fields.streams,
         };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
+    }
+
+    /// Fails if a row would wait for itself or for a later row, which may be sent only after it.
+    fn parse_after(
+        &mut self,
+        text: Option<&str>,
+        request_id: RequestId,
+        line_number: u64,
+    ) -> Result<Option<RequestId>, String> {
+        if let Some(earlier) = self.external_predecessors.get(&request_id) {
+            return Err(format!(
+                "this row is the `after` of line {earlier}; move it above that line"
+            ));
+        }
+        let Some(text) = text.map(str::trim).filter(|text| !text.is_empty()) else {
+            return Ok(None);
+        };
+        let after = parse_after(text)?;
+        if after == request_id {
+            return Err(format!("after {after} is the row's own request_id"));
+        } else if !self.line_numbers.contains_key(&after) {
+            self.external_predecessors.entry(after).or_insert(line_number);
+        }
+        Ok(Some(after))
     }
 
     fn derive_request_id(&mut self, content: Digest) -> Result<RequestId, String> {
@@ -244,6 +276,14 @@ pub fn parse_trade_id(text: &str) -> Result<String, String> {
     check_trade_id(text).map(|()| text.to_owned()).map_err(|error| error.to_string())
 }
 
+/// Parses a value of [`Record::after`].
+pub fn parse_after(text: &str) -> Result<RequestId, String> {
+    match text.parse::<RequestId>() {
+        Ok(id) if id.is_label() => Err(format!("after {id} has the form of a label")),
+        result => result.map_err(|_| format!("after {text:?} is not a UUID")),
+    }
+}
+
 fn normalize_name(name: &str) -> String {
     name.trim().to_ascii_lowercase().replace([' ', '-'], "_")
 }
@@ -264,7 +304,7 @@ fn deserialize_present<'a, T: Deserialize<'a>, D: Deserializer<'a>>(
 }
 
 fn parse_json_row(line: &str) -> Result<Fields, String> {
-    // The parser sees one line, so the line number in its messages is always 1.
+    // The parser sees only this row, so its line number 1 is not that of the file.
     let describe = |error: serde_json::Error| error.to_string().replace(" at line 1 ", " at ");
     let JsonRow {
         kind,
@@ -272,6 +312,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         payload,
         payload_base64,
         request_id,
+        after,
         stream,
         expected_version,
         writers,
@@ -284,7 +325,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
     });
     let payload = payload.transpose().map_err(describe)?;
     let streams = StreamFields { stream, expected_version, writers, streams }.into_updates()?;
-    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, streams })
+    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams })
 }
 
 fn decode_payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, String> {
