@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from playwright.sync_api import Browser, Page, ViewportSize, expect, sync_playwright
+from playwright.sync_api import Browser, Page, Route, ViewportSize, expect, sync_playwright
 
 from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
 
@@ -119,6 +119,96 @@ def test_long_timeline_is_paged(devnet: Devnet, page: Page) -> None:
     expect(next_page).to_be_hidden()
 
 
+def test_pages_cover_the_whole_ledger(devnet: Devnet, page: Page) -> None:
+    submit_parts(devnet, "LC-pages", 300)
+    devnet.submit_record("LC-newest", "x")
+    expect(page.locator("#entries")).to_contain_text("LC-newest")
+    labels = page.locator("#entries button")
+    positions: list[int] = []
+    while True:
+        positions += [int(text.replace(",", "")) for text in labels.all_inner_texts()]
+        if positions[-1] == 0:
+            break
+        page.get_by_role("button", name="Older").click()
+        expect(labels.first).to_have_text(f"{positions[-1] - 1:,}")
+    assert positions == list(range(positions[0], -1, -1)) and len(positions) > 300
+    expect(page.locator("#older-entries")).to_be_hidden()
+
+    page.goto(page.url.split("?")[0] + "?entry=200")
+    page.get_by_role("link", name="Show in the ledger").click()
+    expect(page.locator("#entries-note")).to_have_text("Verified positions 73 to 200")
+    for name, expected_range in [("Oldest", "0 to 127"), ("Newer", "128 to 255")]:
+        page.get_by_role("button", name=name).click()
+        expect(page.locator("#entries-note")).to_have_text(f"Verified positions {expected_range}")
+
+
+def test_latest_entries_return_without_a_further_overview(devnet: Devnet, page: Page) -> None:
+    devnet.submit_record("LC-back", "x")
+    expect(page.locator("#entries")).to_contain_text("LC-back")
+    search_entries(page, "position", "0")
+    page.route("**/api/overview", lambda route: route.abort())
+    page.locator("#entries").hover()
+    page.get_by_role("button", name="Back to the latest").click()
+    expect(page.locator("#entries")).to_contain_text("LC-back")
+
+
+def test_focus_returns_to_a_table_that_changed_behind_a_dialog(devnet: Devnet, page: Page) -> None:
+    position = devnet.submit_record("LC-focus", "x")["entry"]["position"]
+    page.get_by_role("button", name=f"{position:,}", exact=True).click()
+    expect(page.locator("dialog")).to_be_visible()
+    devnet.submit_record("LC-behind", "x")
+    expect(page.locator("#entries")).to_contain_text("LC-behind")
+    page.keyboard.press("Escape")
+    expect(page.locator("#entries button:focus")).to_have_text(f"{position:,}")
+
+
+def test_shared_search_is_on_screen_after_a_late_overview(devnet: Devnet, page: Page) -> None:
+    devnet.submit_record("LC-shared", "x")
+    page.set_viewport_size(ViewportSize(width=320, height=600))
+    page.route("**/api/overview", lambda route: route.abort())
+    page.goto(f"{page.url}?field=trade&text=LC-shared")
+    expect(page.locator("#entries")).to_contain_text("LC-shared")
+    page.unroute("**/api/overview")
+    expect(page.locator("#entries tr")).to_be_in_viewport(ratio=0.99)
+    page.locator("#entries button").click()
+    expect(page.locator("dialog")).to_be_in_viewport(ratio=0.99)
+
+
+def test_token_errors_end_when_a_token_is_accepted(
+    devnet: Devnet, browser: Browser, console_url: str
+) -> None:
+    position = devnet.submit_record("LC-token", "accepted")["entry"]["position"]
+    origin, token = console_url.split("#")
+    with browser.new_page() as page:
+        page.goto(f"{origin}?field=trade&text=LC-token&entry={position}")
+        expect(page.locator("#entry-error")).to_contain_text("session token")
+        page.goto(f"{page.url}#{token}")
+        expect(page.locator("#entry-payload")).to_have_text("accepted")
+        expect(page.locator("body")).not_to_contain_text("session token")
+
+
+def test_search_error_stays_while_the_search_is_repeated(page: Page) -> None:
+    page.route("**/api/search/*", lambda route: None)
+    page.route("**/api/search/*", lambda route: route.fulfill(status=502, body="down"), times=1)
+    urls: list[str] = []
+    page.on("request", lambda request: urls.append(request.url))
+    search_entries(page, "trade", "LC-failing")
+    wait_until(lambda: page.title() and sum("LC-failing" in url for url in urls) == 2)
+    assert page.locator("#entries-note").inner_text() == "down"
+
+
+def test_every_blocker_can_be_read(page: Page) -> None:
+    def add_blockers(route: Route) -> None:
+        overview = route.fetch().json()
+        overview["status"]["mode"] = "bft"
+        route.fulfill(json=overview | {"blockers": ["first", "second", "third", "fourth"]})
+
+    page.route("**/api/overview", add_blockers)
+    page.get_by_text("2 more").click()
+    expect(page.get_by_text("fourth")).to_be_visible()
+    page.unroute_all(behavior="wait")
+
+
 def test_address_holds_the_search_the_page_and_the_entry(devnet: Devnet, page: Page) -> None:
     submit_parts(devnet, "LC #&+", 130)
     search_entries(page, "trade", "LC #&+")
@@ -200,9 +290,13 @@ def test_search_explains_invalid_and_absent_values(page: Page) -> None:
         ("position", "1,000,000", "No entry found"),
         ("trade", "LC-absent", "No entry found"),
         ("request", "LC-1", "Expected a UUID"),
+        ("trade", "x" * 129, "Expected a trade id of at most 128 bytes"),
+        ("stream", "x" * 100_000, "Expected at most 1024 characters"),
     ]:
         search_entries(page, field, text)
         expect(page.locator("#entries-note")).to_contain_text(expected_note)
+    page.goto(page.url.split("?")[0] + "?field=trade&text=LC-1&start=-1")
+    expect(page.locator("#entries-note")).to_contain_text("Expected a position as `start`")
 
 
 def test_policy_blocks_markup_injection(page: Page) -> None:

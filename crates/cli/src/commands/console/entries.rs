@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use futures::{TryFutureExt, TryStreamExt};
 use kiravale_client::Error;
 use kiravale_types::encoding::format_json;
+use kiravale_types::limits::MAX_TRADE_ID_BYTES;
 use kiravale_types::stream::StreamKey;
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
@@ -23,8 +24,8 @@ use crate::record::{MAX_PAYLOAD_PREVIEW_BYTES, format_timestamp};
 
 use crate::stream_text::{describe_rejection, describe_streams};
 
-const LATEST_ENTRY_COUNT: u32 = 8;
-const TIMELINE_PAGE_ENTRY_COUNT: usize = 128;
+const LATEST_ENTRY_COUNT: usize = 8;
+const PAGE_ENTRY_COUNT: usize = 128;
 
 type ConsoleState = State<Arc<Console>>;
 
@@ -32,8 +33,7 @@ type ConsoleState = State<Arc<Console>>;
 struct SearchParameters {
     text: String,
     /// Where a page of a timeline starts.
-    #[serde(default)]
-    start: Position,
+    start: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -64,7 +64,8 @@ struct EntryRow {
 
 pub(super) fn build_router() -> Router<Arc<Console>> {
     Router::new()
-        .route("/api/entries-before/{end}", get(list_entries_before))
+        .route("/api/entries-before/{end}", get(list_latest_entries))
+        .route("/api/search/before", get(list_ledger_page))
         .route("/api/search/trade", get(search_trade))
         .route("/api/search/stream", get(search_stream))
         .route("/api/search/position", get(search_position))
@@ -74,12 +75,39 @@ pub(super) fn build_router() -> Router<Arc<Console>> {
         .route("/api/entries/{position}/evidence", get(download_evidence))
 }
 
-/// Lists the last entries before `end`, newest first.
-async fn list_entries_before(
+impl SearchParameters {
+    fn parse_start(&self) -> Result<Position, ConsoleError> {
+        let start = self.start.as_deref().unwrap_or("0").parse().map(Position);
+        start.map_err(|_| build_input_error("a position as `start` in the page's address"))
+    }
+
+    fn parse_position(&self) -> Result<u64, ConsoleError> {
+        let position = parse_grouped_number(self.text.trim());
+        position.ok_or_else(|| build_input_error("a position, such as 1204"))
+    }
+}
+
+async fn list_latest_entries(
     State(console): ConsoleState,
     Path(end): Path<u64>,
 ) -> Result<Json<EntryPage>, ConsoleError> {
-    let mut position = end.saturating_sub(LATEST_ENTRY_COUNT.into());
+    list_entries_before(&console, end, LATEST_ENTRY_COUNT).await
+}
+
+async fn list_ledger_page(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    list_entries_before(&console, parameters.parse_position()?, PAGE_ENTRY_COUNT).await
+}
+
+/// Lists the last `entry_count` entries before `end`, newest first.
+async fn list_entries_before(
+    console: &Console,
+    end: u64,
+    entry_count: usize,
+) -> Result<Json<EntryPage>, ConsoleError> {
+    let mut position = end.saturating_sub(entry_count as u64);
     let mut entries = Vec::new();
     while position < end {
         let read =
@@ -101,9 +129,14 @@ async fn search_trade(
     Query(parameters): Query<SearchParameters>,
 ) -> Result<Json<EntryPage>, ConsoleError> {
     let client = &console.connection.client;
-    let mut pages = client.read_timeline(&parameters.text, parameters.start);
+    if parameters.text.len() > MAX_TRADE_ID_BYTES {
+        return Err(build_input_error(&format!(
+            "a trade id of at most {MAX_TRADE_ID_BYTES} bytes"
+        )));
+    }
+    let mut pages = client.read_timeline(&parameters.text, parameters.parse_start()?);
     let mut entries = Vec::new();
-    while entries.len() <= TIMELINE_PAGE_ENTRY_COUNT
+    while entries.len() <= PAGE_ENTRY_COUNT
         && let Some(page) = console.wait_for_read(pages.try_next()).await?
     {
         entries.extend(page.entries.into_iter().map(|found| found.entry));
@@ -111,8 +144,8 @@ async fn search_trade(
     if let (true, Err(error)) = (entries.is_empty(), check_trade_id(&parameters.text)) {
         return Err((StatusCode::BAD_REQUEST, format!("No entry found: {error}")));
     }
-    let next_start = entries.get(TIMELINE_PAGE_ENTRY_COUNT).map(|entry| entry.position);
-    entries.truncate(TIMELINE_PAGE_ENTRY_COUNT);
+    let next_start = entries.get(PAGE_ENTRY_COUNT).map(|entry| entry.position);
+    entries.truncate(PAGE_ENTRY_COUNT);
     let mut page = console.build_page(entries).await?;
     page.next_start = next_start;
     Ok(page)
@@ -127,7 +160,7 @@ async fn search_stream(
     StreamKey::resolve_name(&parameters.text, &client.get_consortium().get_committee())
         .map_err(|error| (StatusCode::BAD_REQUEST, format!("No entry found: {error}")))?;
     let stream = console.wait_for_read(client.get_stream(&parameters.text)).await?;
-    let newest = match parameters.start.0.checked_sub(1) {
+    let newest = match parameters.parse_start()?.0.checked_sub(1) {
         Some(position) => Some(console.read_certificate(position).await?),
         None => stream.last_record,
     };
@@ -135,12 +168,12 @@ async fn search_stream(
     let mut entries = Vec::from_iter(newest);
     while let Some(oldest) = entries.last()
         && oldest.find_previous_position(&stream.id).is_some()
-        && entries.len() < TIMELINE_PAGE_ENTRY_COUNT
+        && entries.len() < PAGE_ENTRY_COUNT
     {
         let page = console.wait_for_read(client.read_earlier_records(stream.id, oldest)).await?;
         entries.extend(page.into_iter().rev().map(|found| found.entry));
     }
-    entries.truncate(TIMELINE_PAGE_ENTRY_COUNT);
+    entries.truncate(PAGE_ENTRY_COUNT);
     let previous = entries.last().and_then(|oldest| oldest.find_previous_position(&stream.id));
     let mut page = console.build_page(entries).await?;
     page.next_start = previous.map(Position::next);
@@ -151,9 +184,7 @@ async fn search_position(
     State(console): ConsoleState,
     Query(parameters): Query<SearchParameters>,
 ) -> Result<Json<EntryPage>, ConsoleError> {
-    let position = parse_grouped_number(parameters.text.trim());
-    let position = position.ok_or_else(|| build_input_error("a position, such as 1204"))?;
-    let read = console.connection.client.get_entry(Position(position));
+    let read = console.connection.client.get_entry(Position(parameters.parse_position()?));
     console
         .build_page(Vec::from_iter(console.wait_for_read(read).await?.map(|found| found.entry)))
         .await

@@ -1,6 +1,9 @@
 // The page's state, which lives in the query string so that reloads, the history and links keep it.
 
-/** `starts` has the first position of each page after the first, up to the shown one. */
+/**
+ * `field` is that of a search, or "before" for the page of the ledger that ends before the position `text`.
+ * `starts` has the first position of each page of a search after its first, up to the shown one.
+ */
 export function readState() {
   const parameters = new URLSearchParams(location.search);
   return {

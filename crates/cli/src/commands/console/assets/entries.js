@@ -5,7 +5,8 @@ import { TransientError, createButton, createElement, downloadFile, fetchJson, f
 
 const PLACEHOLDERS = { trade: "Trade id", stream: "NAME or @MEMBER/NAME", request: "Request UUID, and optionally the client key", position: "Position" };
 const TABLE_PREVIEW_CHARACTERS = 160;
-/** The server's `TIMELINE_PAGE_ENTRY_COUNT`. */
+const MAX_SEARCH_CHARACTERS = 1024;
+/** The server's `PAGE_ENTRY_COUNT`. */
 const PAGE_ENTRY_COUNT = 128;
 /** The latest entries stand still this long after input in their table, so that a row can be chosen. */
 const PAUSE_MS = 3000;
@@ -14,6 +15,9 @@ const LATEST_NOTE = "Each is verified against a certified head";
 /** What the table shows. It is replaced at each change, which cancels the reads for the previous one. */
 let view = null;
 let pausedUntilMs = 0;
+let entryCount = null;
+/** The position of the entry in the open dialog. */
+let dialogPosition = null;
 let hasEntryReadFailed = false;
 
 export function installSearch() {
@@ -27,6 +31,9 @@ export function installSearch() {
   const handleClick = (id, getState) => getElement(id).addEventListener("click", () => pushState(getState(readState())));
   handleClick("next-page", (state) => ({ ...state, starts: [...state.starts, view.nextStart] }));
   handleClick("previous-page", (state) => ({ ...state, starts: state.starts.slice(0, -1) }));
+  handleClick("older-entries", () => getLedgerPage(view.oldestPosition));
+  handleClick("oldest-entries", () => getLedgerPage(PAGE_ENTRY_COUNT));
+  handleClick("newer-entries", () => getLedgerPage(view.newestPosition + 1 + PAGE_ENTRY_COUNT));
   handleClick("clear-search", () => ({}));
   const closeEntry = () => returnToState({ ...readState(), entry: null });
   getElement("close-entry").addEventListener("click", closeEntry);
@@ -38,22 +45,30 @@ export function installSearch() {
   renderState();
 }
 
-export async function refreshLatestEntries(entryCount) {
-  const ownView = view;
-  if (view.isSearch || view.isLoading) return;
+/** Takes the ledger's length from each overview. The first overview also makes the table visible. */
+export function updateEntryCount(count) {
+  if (entryCount === null && view.isSearch) getElement("entries-panel").scrollIntoView();
+  entryCount = count;
+  renderPageButtons();
+  refreshLatestEntries();
+}
+
+async function refreshLatestEntries() {
+  const [ownView, end] = [view, entryCount];
+  if (view.isSearch || view.isLoading || end === null) return;
   if (entryCount === view.entryCount) return setText("entries-note", LATEST_NOTE);
   if (performance.now() < pausedUntilMs) return setText("entries-note", "Paused while you use the table. There are newer entries");
   view.isLoading = true;
-  const page = await fetchPage(`api/entries-before/${entryCount}`);
+  const page = await fetchPage(`api/entries-before/${end}`);
   if (view !== ownView) return;
   view.isLoading = false;
   if (page.error) return setText("entries-note", `There are newer entries: ${page.error.message}`);
-  view.entryCount = entryCount;
+  view.entryCount = end;
   renderTable("Latest entries", LATEST_NOTE, page.entries);
 }
 
 export function repeatFailedReads() {
-  if (view.hasFailed) runSearch(readState());
+  if (view.hasFailed) fetchResults(readState());
   if (hasEntryReadFailed) renderDialog(readState().entry);
 }
 
@@ -61,14 +76,22 @@ export function showEntryAt(position) {
   pushState({ ...readState(), entry: position });
 }
 
+function getLedgerPage(end) {
+  return { field: "before", text: String(end) };
+}
+
 function renderState() {
   const state = readState();
   const address = formatAddress({ ...state, entry: null });
   if (address !== view?.address) {
-    view = { address, isSearch: Object.hasOwn(PLACEHOLDERS, state.field), pageIndex: state.starts.length, nextStart: null };
+    const isFiltered = Object.hasOwn(PLACEHOLDERS, state.field);
+    view = { address, isFiltered, isSearch: isFiltered || state.field === "before", pageIndex: state.starts.length, nextStart: null };
+    pausedUntilMs = 0;
     if (view.isSearch) startSearch(state);
     else renderTable("Latest entries", "Loading", []);
+    refreshLatestEntries();
   }
+  setBanner("entry-error", "");
   renderDialog(state.entry);
 }
 
@@ -78,29 +101,33 @@ function fetchPage(path) {
 
 async function startSearch(state) {
   const [ownView, form, focused] = [view, getElement("search-form"), document.activeElement];
-  [form.field.value, form.text.value, form.text.placeholder] = [state.field, state.text, PLACEHOLDERS[state.field]];
-  await runSearch(state);
+  if (view.isFiltered) [form.field.value, form.text.value, form.text.placeholder] = [state.field, state.text, PLACEHOLDERS[state.field]];
+  view.title = view.isFiltered ? `Search by ${state.field}: ${state.text.slice(0, TABLE_PREVIEW_CHARACTERS)}` : "Ledger";
+  renderTable(view.title, "Searching", []);
+  await fetchResults(state);
   if (view !== ownView) return;
   getElement("entries-panel").scrollIntoView();
   // A button loses the focus while it is hidden.
   if (focused.matches(".page-button")) (focused.hidden ? getElement("entries-title") : focused).focus();
 }
 
-async function runSearch({ field, text, starts }) {
-  const [ownView, title, startTime] = [view, `Search by ${field}: ${text}`, new Date()];
+/** The error of an earlier attempt stays visible until this one ends. */
+async function fetchResults({ field, text, starts }) {
+  const [ownView, startTime] = [view, new Date()];
   view.hasFailed = false;
-  renderTable(title, "Searching", []);
+  if (text.length > MAX_SEARCH_CHARACTERS) return renderTable(view.title, `Expected at most ${MAX_SEARCH_CHARACTERS} characters.`, []);
   const page = await fetchPage(`api/search/${field}?${new URLSearchParams({ text, start: starts.at(-1) ?? 0 })}`);
   if (view !== ownView) return;
   view.nextStart = page.next_start ?? null;
   view.hasFailed = page.error instanceof TransientError;
   view.readTime = startTime.toISOString().slice(0, 19).replace("T", " ");
-  renderTable(title, page.error?.message ?? describePage(page.entries.length), page.entries);
+  renderTable(view.title, page.error?.message ?? describePage(page.entries), page.entries);
 }
 
-function describePage(count) {
-  const earlierCount = view.pageIndex * PAGE_ENTRY_COUNT;
+function describePage(entries) {
+  const [count, earlierCount] = [entries.length, view.pageIndex * PAGE_ENTRY_COUNT];
   if (count === 0) return "No entry found";
+  if (!view.isFiltered) return `Verified positions ${formatNumber(entries.at(-1).position)} to ${formatNumber(entries[0].position)}`;
   if (earlierCount === 0 && view.nextStart === null) return `${count} verified ${count === 1 ? "entry" : "entries"}`;
   const [first, last] = [earlierCount + 1, earlierCount + count].map(formatNumber);
   return `Verified entries ${first} to ${last}${view.nextStart === null ? ` of ${last}` : ". More follow"}`;
@@ -110,20 +137,42 @@ function renderTable(title, note, entries) {
   setText("entries-title", title);
   setText("entries-note", note);
   setText("entries-time", view.readTime ? `As of ${view.readTime} UTC` : "");
-  getElement("clear-search").hidden = !view.isSearch;
-  getElement("previous-page").hidden = !view.isSearch || view.pageIndex === 0;
-  getElement("next-page").hidden = view.nextStart === null;
+  [view.newestPosition, view.oldestPosition] = view.isFiltered ? [] : [entries[0]?.position, entries.at(-1)?.position];
+  renderPageButtons();
   const body = getElement("entries");
   const focusedLabel = body.querySelector(":focus")?.textContent;
   body.replaceChildren(...entries.map(createRow));
-  const buttons = [...body.querySelectorAll("button")];
-  if (focusedLabel) (buttons.find((button) => button.textContent === focusedLabel) ?? buttons.at(-1))?.focus({ preventScroll: true });
+  if (focusedLabel) focusRow(focusedLabel);
+}
+
+function renderPageButtons() {
+  getElement("clear-search").hidden = !view.isSearch;
+  getElement("search-pages").hidden = !view.isFiltered;
+  getElement("previous-page").hidden = view.pageIndex === 0;
+  getElement("next-page").hidden = view.nextStart === null;
+  getElement("ledger-pages").hidden = view.isFiltered;
+  getElement("newer-entries").hidden = !(view.isSearch && view.newestPosition + 1 < entryCount);
+  for (const id of ["older-entries", "oldest-entries"]) getElement(id).hidden = !(view.oldestPosition > 0);
+}
+
+/** `label` is a formatted position. Its row may have left the table. */
+function focusRow(label) {
+  const buttons = [...getElement("entries").querySelectorAll("button")];
+  const button = buttons.find((button) => button.textContent === label) ?? buttons.at(-1);
+  (button ?? getElement("entries-title")).focus({ preventScroll: true });
+}
+
+/** The browser returns the focus only to an element that still exists. */
+function closeDialog() {
+  const dialog = getElement("entry-dialog");
+  if (!dialog.open) return;
+  dialog.close();
+  if (!document.activeElement.closest("header, main")) focusRow(formatNumber(dialogPosition));
 }
 
 async function renderDialog(position) {
   hasEntryReadFailed = false;
-  setBanner("entry-error", "");
-  getElement("entry-dialog").close();
+  closeDialog();
   if (position === null) return;
   const page = await fetchPage(`api/search/position?${new URLSearchParams({ text: position })}`);
   if (readState().entry !== position) return;
@@ -148,6 +197,9 @@ function createRow(entry) {
 }
 
 function showEntry(entry) {
+  dialogPosition = entry.position;
+  setBanner("entry-error", "");
+  getElement("ledger-link").href = formatAddress(getLedgerPage(entry.position + 1));
   setText("entry-title", `Entry ${formatNumber(entry.position)}`);
   getElement("entry-link").href = formatAddress({ entry: entry.position });
   const fields = [

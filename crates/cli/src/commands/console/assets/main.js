@@ -1,7 +1,7 @@
 // Polls the overview while the tab is visible, and marks it once it is out of date.
 
 import { updateCharts } from "./charts.js";
-import { installSearch, refreshLatestEntries, repeatFailedReads } from "./entries.js";
+import { installSearch, repeatFailedReads, updateEntryCount } from "./entries.js";
 import { renderOverview, renderPendingChanges, renderUnknownMode } from "./overview.js";
 import { fetchJson, formatNumber, setBanner, storeSessionToken } from "./page.js";
 
@@ -24,7 +24,7 @@ async function refreshPage() {
   main.hidden = false;
   renderOverview(overview);
   updateCharts(overview);
-  refreshLatestEntries(overview.status.entry_count);
+  updateEntryCount(overview.status.entry_count);
   repeatFailedReads();
   if (Math.abs(startMs - governanceRequestedAtMs) >= GOVERNANCE_INTERVAL_MS) {
     governanceRequestedAtMs = startMs;

@@ -29,16 +29,21 @@ export function renderOverview(overview) {
   [...list.children].slice(validators.length).forEach((tile) => tile.remove());
 }
 
-/** The list is replaced only when it changes, so that a selected proposal id stays selected. */
 export function renderPendingChanges(lines) {
-  const list = getElement("pending-changes");
-  getElement("governance").hidden = lines.length === 0;
+  renderList("governance", "pending-changes", lines);
+}
+
+/** The list is replaced only when it changes, so that selected text stays selected. */
+function renderList(containerId, listId, lines) {
+  const list = getElement(listId);
+  getElement(containerId).hidden = lines.length === 0;
   if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => createElement("li", "", line)));
 }
 
 export function renderUnknownMode() {
   getElement("mode").className = "figure";
   setText("mode", "Unknown");
+  getElement("further-blockers").hidden = true;
   ["mode-detail", "mode-reason", "quorum-detail"].forEach((id) => setText(id, ""));
 }
 
@@ -65,12 +70,14 @@ function renderMode({ status, validators, blockers, quorum }) {
   } else if (isOptimistic) {
     reasons = ["Entered because all ledgers matched.", abort && `Last abort: ${abort}.`];
   } else {
-    const hiddenCount = blockers.length - MAX_BLOCKER_COUNT;
-    const blockerText = blockers.slice(0, MAX_BLOCKER_COUNT).join("; ") + (hiddenCount > 0 ? `; ${hiddenCount} more` : "");
+    const blockerText = blockers.slice(0, MAX_BLOCKER_COUNT).join("; ");
     const cause = abort ? `Entered because ${abort}.` : status.epoch === 0 && "A ledger starts in this mode.";
     reasons = [cause, blockerText && `It stays because ${blockerText}.`];
   }
   setText("mode-reason", reasons.filter(Boolean).join(" "));
+  const furtherBlockers = hasQuorum && !isOptimistic ? blockers.slice(MAX_BLOCKER_COUNT) : [];
+  setText("blocker-count", `${furtherBlockers.length} more`);
+  renderList("further-blockers", "blockers", furtherBlockers);
 }
 
 function describeAbort({ complaints, fault_report }, getName) {

@@ -60,7 +60,8 @@ async function fetchResponse(path, token = localStorage.getItem(TOKEN_STORAGE_KE
   const response = await fetch(path, { headers: { authorization: `Bearer ${token}` } }).catch(() => {
     throw new TransientError("`kiravale console` does not answer. Start it again and open the URL that it prints.");
   });
-  if (!response.ok) throw new (response.status >= 500 ? TransientError : Error)(await response.text());
+  const isTransient = response.status >= 500 || response.status === 401;
+  if (!response.ok) throw new (isTransient ? TransientError : Error)(await response.text());
   return response;
 }
 
