@@ -45,13 +45,16 @@ class ScratchHost:
         return subprocess.check_output(command, text=True, timeout=TIMEOUT_S)
 
     @contextmanager
-    def run_service(self, name: str) -> Iterator[None]:
+    def run_service(self, name: str, options: str = "") -> Iterator[None]:
         """Runs an enabled unit's ExecStart with its user, variables and limits, and no sandbox."""
         assert self.run_script(f"systemctl is-enabled {name}") == "enabled\n"
         unit = configparser.ConfigParser(strict=False, interpolation=None)
-        unit.read_string(self.run_script(f"cat /lib/systemd/system/{name}.service"))
+        unit.read_string(
+            self.run_script(f"cat /lib/systemd/system/{name}.service").replace("\\\n", " ")
+        )
         self.run_script(f"test -e {unit['Unit']['ConditionPathExists']}")
         service = unit["Service"]
+        service["ExecStart"] = service["ExecStart"].replace("$KIRAVALE_GATEWAY_OPTIONS", options)
         # A container may not raise its hard limit.
         hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         service["LimitNOFILE"] = str(min(int(service["LimitNOFILE"]), hard_limit))

@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 from system_tests.examples import fill_placeholders, read_examples
+from system_tests.gateway import Endpoint, find_free_port, is_listening
 from system_tests.scratch_host import ScratchHost, create_scratch_host
-from system_tests.support import REPOSITORY, Devnet
+from system_tests.support import REPOSITORY, Devnet, wait_until
 
 # It has a fixed path, so that a later run reuses the build of the dependencies.
 BUILD_DIRECTORY = REPOSITORY / "target/installation"
@@ -77,9 +78,23 @@ def test_the_package_installs_runs_and_restores_a_validator(
         echo "${COMPREPLY[@]}"
     """
     assert host.run_script(completion) == "token\n"
-    unit = "/lib/systemd/system/kiravale.service"
-    host.run_script(f"systemd-analyze verify --man=no {unit}")
-    host.run_script(f"systemd-analyze security --offline=yes --threshold={MAX_EXPOSURE} {unit}")
+    for name in ["kiravale", "kiravale-gateway"]:
+        unit = f"/lib/systemd/system/{name}.service"
+        host.run_script(f"systemd-analyze verify --man=no {unit}")
+        host.run_script(f"systemd-analyze security --offline=yes --threshold={MAX_EXPOSURE} {unit}")
+
+    new_devnet.run_script(
+        f"cp $KIRAVALE_GENESIS {host.working_directory}"
+        f"; cp $KIRAVALE_KEY {host.working_directory}/client.key"
+        f"; cp {new_devnet.path}/gateway-tokens {host.working_directory}/tokens"
+    )
+    port = find_free_port()
+    host.run_script(
+        "install -m 0640 -g kiravale-gateway genesis.json client.key tokens /etc/kiravale-gateway"
+        "; systemctl enable kiravale-gateway"
+    )
+    with host.run_service("kiravale-gateway", f"--listen-address=127.0.0.1:{port}"):
+        wait_until(lambda: is_listening(port) and Endpoint(port).get_status("/readyz") == 200)
 
     # The host takes over the key of the devnet's validator 3.
     new_devnet.wait_until_voting(3)

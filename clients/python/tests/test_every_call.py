@@ -97,6 +97,15 @@ CONSOLE_ROUTES = [
     "entries/{position}/payload",
     "entries/{evidence_position}/evidence",
 ]
+#: Options of curl follow the route.
+GATEWAY_ROUTES = [
+    'records -H Idempotency-Key:1 -d {{"kind":"payment_release","trade_id":"LC-new","payload":1}}',
+    "records?idempotency_key={request_id}",
+    "records/{position}",
+    "trades/LC-1",
+    "streams/title",
+    "events?member=member-0",
+]
 LOCAL_RUST_METHODS = {"skip_failed_records", "new", "get_consortium", "sign_governance"}
 LOCAL_RUST_METHODS |= {"get_failed_request_ids", "fail_record", "get_last_failure"}
 DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
@@ -243,7 +252,8 @@ def list_commands(*words: str) -> list[str]:
 
 
 def test_every_command_has_a_case() -> None:
-    cases = [*COMMANDS, *DIRECTED_COMMANDS, *LOCAL_COMMANDS, SUBSCRIBE_COMMAND, "console"]
+    cases = [*COMMANDS, *DIRECTED_COMMANDS, *LOCAL_COMMANDS, SUBSCRIBE_COMMAND]
+    cases += ["console", "gateway"]
     assert len(commands := list_commands()) > len(LOCAL_COMMANDS)
     assert [
         it for it in commands if not any(f"{case} ".startswith(f"{it} ") for case in cases)
@@ -284,6 +294,23 @@ def test_every_read_of_the_console_completes(ledger: Ledger) -> None:
             assert result.returncode == 0, result.stdout[-2000:]
 
     ledger.check_cases({it: functools.partial(fetch_route, it) for it in CONSOLE_ROUTES})
+
+
+def test_every_call_of_the_gateway_completes(ledger: Ledger) -> None:
+    token_path = ledger.devnet.directory / "gateway-tokens"
+    command = f"gateway --listen-address=127.0.0.1:0 --token-file={token_path}"
+    options = ["-sSN", "--noproxy", "*", "--oauth2-bearer", token_path.read_text().strip()]
+
+    def call_route(route: str, genesis_path: Path) -> None:
+        with ledger.start_process(ledger.build_arguments(command), genesis_path) as process:
+            assert process.stdout
+            call = f"{process.stdout.readline().split()[-1]}/v1/{route.format(**ledger.values)}"
+            with ledger.start_process(["curl", *options, *call.split()], genesis_path) as curl:
+                assert curl.stdout
+                response = next(line for line in curl.stdout if "{" in line)
+                assert '"request_id"' in response and '"error"' not in response, response[:500]
+
+    ledger.check_cases({it: functools.partial(call_route, it) for it in GATEWAY_ROUTES})
 
 
 def test_every_rust_call_completes_or_names_the_paused_validator(ledger: Ledger) -> None:

@@ -15,7 +15,7 @@ use tokio::runtime::Builder;
 
 use commands::{
     audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
-    export, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
+    export, gateway, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
     storage_secret, stream, submit, subscribe, timeline, token, trust, upgrade, verify,
 };
 
@@ -53,6 +53,8 @@ enum Command {
     ReplaceStorageSecret(storage_secret::Arguments),
     /// Sign and submit a record or a file of records, and wait for the commit certificates
     Submit(submit::Arguments),
+    /// Serve submissions, reads and events as plain JSON, for a member's applications
+    Gateway(gateway::Arguments),
     /// Sign a record and print it as the body of an HTTP submission
     Sign(sign::Arguments),
     /// Print an access token for HTTP or gRPC calls to one validator
@@ -144,6 +146,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::ReplaceStorageSecret(arguments) => storage_secret::replace_secret(&arguments),
         Command::ReconstructLog(arguments) => reconstruct_log::reconstruct_log(&arguments),
         Command::Submit(arguments) => run_parallel(submit::submit_record(&arguments)),
+        Command::Gateway(arguments) => run_parallel(gateway::run_gateway(&arguments)),
         Command::Sign(arguments) => sign::print_signed_request(&arguments),
         Command::Token(arguments) => token::print_token(&arguments),
         Command::TrustAnchor(arguments) => trust::print_trust_anchor(&arguments),

@@ -34,6 +34,7 @@ define_tests! {
     key_file: 3000,
     config_file: 10_000,
     record_file: 20_000,
+    keyed_record: 20_000,
     archive: 3000,
     checkpoint: 3000,
     consensus: 20,

@@ -1,10 +1,13 @@
 //! `kiravale devnet`.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::fs::OpenOptions;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ProcessState};
 
 use crate::find_executable;
@@ -58,10 +61,21 @@ fn open_directory(arguments: &Arguments) -> Result<ClusterDirectory> {
     ClusterDirectory::open(path)
 }
 
+/// Writes a random token for the gateway, unless the file has content.
+fn create_token_file(path: &Path) -> io::Result<()> {
+    let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+    if file.metadata()?.len() == 0 {
+        writeln!(file, "{:032x}", rand::random::<u128>())?;
+    }
+    Ok(())
+}
+
 /// Starts the validators and reports those that exit. A user may kill some to watch the others.
 async fn supervise_cluster(cluster: &LocalCluster) -> Result<Infallible> {
     let directory = cluster.get_directory();
     print_line(format_args!("Starting {} validators", directory.get_genesis().members.len()))?;
+    let token_path = directory.get_genesis_path().with_file_name("gateway-tokens");
+    create_token_file(&token_path).with_context(|| format!("cannot create {token_path:?}"))?;
     cluster.start_all()?;
     let status = cluster.wait_for_all_voting(START_TIMEOUT, |_, _| true).await?;
     // The keys of a removed member are revoked.
@@ -77,10 +91,14 @@ async fn supervise_cluster(cluster: &LocalCluster) -> Result<Infallible> {
   {executable} verify certificate.json
   {executable} status
 
+The web console: {executable} console
+The JSON gateway: {executable} gateway --token-file {}
+
 Press Ctrl-C to stop.",
         status.entry_count,
         quote_path(&directory.get_genesis_path()),
         quote_path(&directory.get_client_key_path(member_index.unwrap_or_default())),
+        quote_path(&token_path),
     ))?;
     loop {
         let exit = cluster.wait_for_unexpected_exit().await;

@@ -13,6 +13,7 @@ pub mod doctor;
 pub mod evidence;
 pub mod export;
 mod freshness;
+pub mod gateway;
 pub mod genesis;
 pub mod get;
 pub mod governance;

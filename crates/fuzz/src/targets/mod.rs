@@ -33,6 +33,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "key_file" => Box::new(formats::KeyFileTarget::new()),
         "config_file" => Box::new(formats::ConfigTarget),
         "record_file" => Box::new(record_file::RecordFileTarget),
+        "keyed_record" => Box::new(record_file::KeyedRecordTarget),
         "archive" => Box::new(exports::ArchiveTarget),
         "checkpoint" => Box::new(exports::CheckpointTarget),
         "consensus" => Box::new(consensus::ConsensusTarget),

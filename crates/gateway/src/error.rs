@@ -1,0 +1,102 @@
+//! The status and the JSON body of each failure.
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::{StatusCode, header};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use kiravale_client::Error;
+
+use crate::Context;
+
+#[derive(Debug, serde::Serialize)]
+pub(crate) struct ApiError {
+    #[serde(skip)]
+    status: StatusCode,
+    /// A constant on which programs can branch.
+    error: &'static str,
+    message: String,
+}
+
+impl ApiError {
+    pub fn new(status: StatusCode, error: &'static str, message: impl Display) -> Self {
+        Self { status, error, message: message.to_string() }
+    }
+
+    pub fn new_invalid(message: impl Display) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "invalid", message)
+    }
+
+    pub fn new_not_found(message: impl Display) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn new_unavailable(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    }
+}
+
+impl Context {
+    /// Fails with status 504 after [`crate::GatewayConfig::timeout`].
+    pub(crate) async fn limit_wait<T>(
+        &self,
+        call: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        tokio::time::timeout(self.timeout, call).await.map_err(|_| {
+            let cause = self.client.get_last_failure().map(|it| format!(" (last failure: {it})"));
+            let message = format!(
+                "no outcome within {:?}; repeat the call unchanged{}",
+                self.timeout,
+                cause.unwrap_or_default()
+            );
+            ApiError::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message)
+        })?
+    }
+}
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Invalid(_)
+            | Error::SystemKind(_)
+            | Error::After(_)
+            | Error::Stream(_)
+            | Error::Filter(_) => Self::new_invalid(error),
+            Error::NotAuthor(_) => Self::new(StatusCode::FORBIDDEN, "forbidden", error),
+            Error::PredecessorFailed => Self::new(
+                StatusCode::FAILED_DEPENDENCY,
+                "predecessor_failed",
+                "an earlier update of the stream through this gateway has failed; read the stream \
+                 before you send this record again under the same key",
+            ),
+            // Another attempt, or another replica with its own key, may succeed.
+            _ => Self::new_unavailable(error),
+        }
+    }
+}
+
+impl From<PathRejection> for ApiError {
+    fn from(rejection: PathRejection) -> Self {
+        Self::new_invalid(rejection.body_text())
+    }
+}
+
+impl From<QueryRejection> for ApiError {
+    fn from(rejection: QueryRejection) -> Self {
+        Self::new_invalid(rejection.body_text())
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let header = match self.status {
+            StatusCode::UNAUTHORIZED => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            StatusCode::TOO_MANY_REQUESTS
+            | StatusCode::SERVICE_UNAVAILABLE
+            | StatusCode::GATEWAY_TIMEOUT => Some((header::RETRY_AFTER, "1")),
+            _ => None,
+        };
+        (self.status, AppendHeaders(header), Json(self)).into_response()
+    }
+}

@@ -1,0 +1,113 @@
+//! A [`Client`] behind plain JSON over HTTP. `docs/gateway.md` is its manual.
+//!
+//! The gateway stores nothing. The client decides every retry, failover and order, and the ledger
+//! every outcome, so replicas need no coordination.
+
+mod access;
+mod capacity;
+mod error;
+mod events;
+mod health;
+mod listener;
+mod metrics;
+mod reads;
+mod record_view;
+mod routes;
+mod submission;
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kiravale_client::{Client, OutageEvent};
+use kiravale_types::PublicKey;
+use tokio::sync::watch;
+
+pub use self::access::Tokens;
+use self::capacity::Capacity;
+pub use self::capacity::MAX_PENDING_RECORD_COUNT;
+use self::health::Health;
+use self::listener::Listener;
+pub use self::listener::TlsIdentity;
+use self::metrics::Metrics;
+
+/// How long a stop waits for responses to be read, after the last call can have timed out.
+const STOP_MARGIN: Duration = Duration::from_secs(5);
+
+/// The settings of a [`Gateway`].
+pub struct GatewayConfig {
+    /// `host:port`. Without `tls` it must be a loopback address.
+    pub listen_address: String,
+    /// The server's certificates and key.
+    pub tls: Option<TlsIdentity>,
+    /// Who may call.
+    pub tokens: Tokens,
+    /// How long a call waits for the ledger.
+    pub timeout: Duration,
+    /// The most records without an outcome. It must not exceed the client's `max_pending_requests`.
+    pub max_pending_records: usize,
+}
+
+/// A bound listener that does not accept yet.
+pub struct Gateway {
+    listener: Listener,
+    context: Arc<Context>,
+}
+
+/// What all calls share.
+struct Context {
+    client: Client,
+    public_key: PublicKey,
+    tokens: Tokens,
+    timeout: Duration,
+    capacity: Capacity,
+    metrics: Metrics,
+    health: watch::Sender<Health>,
+}
+
+impl Gateway {
+    /// Binds `config.listen_address`. `public_key` is that of the signer of `client`.
+    pub async fn bind_address(
+        client: Client,
+        public_key: PublicKey,
+        config: GatewayConfig,
+    ) -> io::Result<Self> {
+        let GatewayConfig { listen_address, tls, tokens, timeout, max_pending_records } = config;
+        let context = Context {
+            client,
+            public_key,
+            tokens,
+            timeout,
+            capacity: Capacity::new(max_pending_records),
+            metrics: Metrics::new(),
+            health: watch::Sender::new(Health::Starting),
+        };
+        let listener = Listener::bind_address(&listen_address, tls).await?;
+        Ok(Self { listener, context: Arc::new(context) })
+    }
+
+    /// Returns the bound address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.listener.address
+    }
+
+    /// Serves until `stop` completes, and then answers the open calls.
+    pub async fn serve_until(
+        self,
+        stop: impl Future<Output = ()>,
+        report_outage: impl Fn(&OutageEvent),
+    ) {
+        let Self { listener, context } = self;
+        let router = routes::build_router(context.clone());
+        let mut serving = pin!(listener.serve_connections(router, &context));
+        tokio::select! {
+            () = &mut serving => unreachable!("it ends only with Health::Stopping"),
+            never = health::monitor_quorum(&context, report_outage) => match never {},
+            () = stop => {}
+        }
+        context.health.send_replace(Health::Stopping);
+        let _ = tokio::time::timeout(context.timeout + STOP_MARGIN, serving).await;
+    }
+}
