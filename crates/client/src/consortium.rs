@@ -96,7 +96,7 @@ impl Consortium {
         let is_registration = |certificate: &CommitCertificate| {
             matches!(
                 GovernanceEntry::decode(certificate.entry.request.get_payload()),
-                Ok(GovernanceEntry::Propose(GovernanceAction::RegisterClient { key: it, .. }))
+                Ok(GovernanceEntry::Propose(GovernanceAction::RegisterClient { key: it, .. } | GovernanceAction::RegisterReadOnlyClient { key: it, .. }))
                     if it.public_key == *key
             )
         };

@@ -10,12 +10,31 @@ pub(super) fn merge_views(views: &[RegistryView], fault_limit: usize) -> Option<
     if let Some(view) = find_agreed_value(views, fault_limit) {
         return Some(view);
     }
-    let remove_lists = |view| RegistryView { proposals: Vec::new(), clients: Vec::new(), ..view };
+    let remove_lists = |view| RegistryView {
+        proposals: Vec::new(),
+        clients: Vec::new(),
+        read_only_clients: Vec::new(),
+        client_labels: BTreeMap::new(),
+        ..view
+    };
     let bases: Vec<_> = views.iter().cloned().map(remove_lists).collect();
     let base = find_agreed_value(&bases, fault_limit)?;
-    let clients: Vec<_> = views.iter().map(|view| view.clients.clone()).collect();
-    let clients = merge_lists(&clients, fault_limit)?;
-    Some(RegistryView { clients, proposals: merge_proposals(views, fault_limit)?, ..base })
+    let list_labels = |view: &RegistryView| view.client_labels.clone().into_iter().collect();
+    Some(RegistryView {
+        clients: merge_field(views, fault_limit, |view| view.clients.clone())?,
+        read_only_clients: merge_field(views, fault_limit, |view| view.read_only_clients.clone())?,
+        client_labels: merge_field(views, fault_limit, list_labels)?.into_iter().collect(),
+        proposals: merge_proposals(views, fault_limit)?,
+        ..base
+    })
+}
+
+fn merge_field<T: Ord + Clone>(
+    views: &[RegistryView],
+    fault_limit: usize,
+    get_list: impl Fn(&RegistryView) -> Vec<T>,
+) -> Option<Vec<T>> {
+    merge_lists(&views.iter().map(get_list).collect::<Vec<_>>(), fault_limit)
 }
 
 /// Returns a list with every item that all true `lists` have, and none that no true one has.
@@ -82,6 +101,8 @@ mod tests {
             approval_quorum: 3,
             members: Vec::new(),
             auditors: Vec::new(),
+            read_only_clients: Vec::new(),
+            client_labels: BTreeMap::new(),
             proposals: numbers.iter().map(build_proposal).collect(),
             clients: numbers.iter().map(|&number| PublicKey([number; 32])).collect(),
         }

@@ -61,6 +61,12 @@ impl Target for GovernanceEntryTarget {
         let client_key = self.0.client_keys[1].get_public_key();
         let actions = [
             Action::RegisterClient { member: get_name(), key },
+            Action::RegisterReadOnlyClient { member: get_name(), key },
+            Action::LabelClient {
+                member: get_name(),
+                public_key: key.public_key,
+                label: "payments".to_owned(),
+            },
             Action::RevokeClient { member: get_name(), public_key: client_key },
             Action::ReplaceGovernanceKey { member: get_name(), key },
             Action::ChangeAddresses { member: get_name(), addresses: addresses.clone() },

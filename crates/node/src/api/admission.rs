@@ -203,7 +203,7 @@ impl Handlers {
         bytes: Bytes,
     ) -> Result<(Request, Source), Screening> {
         let reject_invalid = |error| Decision::Rejected(Rejection::Invalid(error));
-        if caller.role == Role::Auditor {
+        if caller.role.is_read_only() {
             return Err(Decision::Rejected(Rejection::UnauthorizedCaller).into());
         }
         let request = Request::parse_submission(bytes).map_err(reject_invalid)?;

@@ -196,7 +196,7 @@ async fn serve_connection(
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
     let get_class = || match connection.get_role() {
         Some(Role::Validator(_)) => TrafficClass::CatchUp,
-        Some(Role::Auditor) | None => TrafficClass::Read,
+        Some(Role::Auditor | Role::ReadOnlyClient { .. }) | None => TrafficClass::Read,
         Some(_) => TrafficClass::Reply,
     };
     let stream = PacedStream::new(stream, uplink, get_class);

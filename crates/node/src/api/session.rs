@@ -146,7 +146,7 @@ impl Handlers {
     /// Returns the member whose share the submissions of `caller` use.
     pub(super) fn find_submitting_member(&self, caller: Caller) -> Option<MemberId> {
         match caller.role {
-            Role::Auditor => None,
+            role if role.is_read_only() => None,
             Role::Candidate => {
                 Some(self.context.get_membership().find_own_member().unwrap_or_default())
             }

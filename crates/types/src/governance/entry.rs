@@ -125,6 +125,17 @@ pub enum GovernanceAction {
         holder: KeyHolder,
         encryption_key: EncryptionPublicKey,
     },
+    RegisterReadOnlyClient {
+        member: String,
+        key: ProvenKey,
+    },
+    /// An empty `label` removes it. No registration holds a label, because a member proof would show
+    /// it to every holder of a certificate.
+    LabelClient {
+        member: String,
+        public_key: PublicKey,
+        label: String,
+    },
 }
 
 /// A key with its holder's consent to its registration by one member. Without that proof, a member
@@ -220,6 +231,8 @@ impl GovernanceAction {
     pub fn get_self_governing_member(&self) -> Option<&String> {
         match self {
             Self::RegisterClient { member, .. }
+            | Self::RegisterReadOnlyClient { member, .. }
+            | Self::LabelClient { member, .. }
             | Self::RevokeClient { member, .. }
             | Self::ReplaceGovernanceKey { member, .. }
             | Self::RegisterEncryptionKey { holder: KeyHolder::Member(member), .. }
@@ -230,16 +243,26 @@ impl GovernanceAction {
 }
 
 impl ProvenKey {
+    /// Returns what [`Self::prove_possession`] signs.
+    pub fn build_client_consent(ledger_id: &Digest, member: &str) -> Vec<u8> {
+        KeyPossession { member }.get_signing_message(ledger_id)
+    }
+
+    /// Returns what [`Self::prove_governance_possession`] signs.
+    pub fn build_governance_consent(ledger_id: &Digest, member: &str) -> Vec<u8> {
+        GovernanceKeyPossession { member }.get_signing_message(ledger_id)
+    }
+
     /// Signs the consent of `key` to its registration as a client key of `member`.
     pub fn prove_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
-        let proof = key.sign(&KeyPossession { member }.get_signing_message(ledger_id));
+        let proof = key.sign(&Self::build_client_consent(ledger_id, member));
         Self { public_key: key.get_public_key(), proof }
     }
 
     /// Signs the consent of `key` to become the governance key of `member`. The proof registers no
     /// client key.
     pub fn prove_governance_possession(key: &SecretKey, ledger_id: &Digest, member: &str) -> Self {
-        let proof = key.sign(&GovernanceKeyPossession { member }.get_signing_message(ledger_id));
+        let proof = key.sign(&Self::build_governance_consent(ledger_id, member));
         Self { public_key: key.get_public_key(), proof }
     }
 
@@ -251,13 +274,13 @@ impl ProvenKey {
 
     /// Returns whether the proof is for the governance key of `member`.
     pub fn verify_governance_possession(&self, ledger_id: &Digest, member: &str) -> bool {
-        let message = GovernanceKeyPossession { member }.get_signing_message(ledger_id);
+        let message = Self::build_governance_consent(ledger_id, member);
         self.public_key.verify(&message, &self.proof)
     }
 
     /// Returns whether the proof is for a client key of `member`.
     pub(super) fn verify_possession(&self, ledger_id: &Digest, member: &str) -> bool {
-        let message = KeyPossession { member }.get_signing_message(ledger_id);
+        let message = Self::build_client_consent(ledger_id, member);
         self.public_key.verify(&message, &self.proof)
     }
 }

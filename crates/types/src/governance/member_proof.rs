@@ -278,6 +278,7 @@ impl ProofState<'_> {
 fn get_granted_key(action: &GovernanceAction) -> Option<(PublicKey, &String)> {
     match action {
         GovernanceAction::RegisterClient { member, key }
+        | GovernanceAction::RegisterReadOnlyClient { member, key }
         | GovernanceAction::ReplaceGovernanceKey { member, key } => Some((key.public_key, member)),
         GovernanceAction::AddValidator { member, governance_key, .. }
         | GovernanceAction::AddValidatorWithoutProof { member, governance_key, .. } => {

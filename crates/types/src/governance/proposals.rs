@@ -40,6 +40,8 @@ impl GovernanceAction {
     fn get_subject(&self) -> Option<Subject<'_>> {
         match self {
             Self::RegisterClient { member, .. }
+            | Self::RegisterReadOnlyClient { member, .. }
+            | Self::LabelClient { member, .. }
             | Self::RevokeClient { member, .. }
             | Self::ReplaceGovernanceKey { member, .. }
             | Self::ChangeAddresses { member, .. }

@@ -38,6 +38,7 @@ pub struct Registry {
     pub(super) protocol: ProtocolState,
     pub(super) quotas: QuotaSettings,
     pub(super) encryption_keys: EncryptionKeys,
+    pub(super) client_labels: Arc<BTreeMap<PublicKey, String>>,
 }
 
 /// The first index of a member's name in [`Registry::get_members`], which has candidates too. A member
@@ -123,6 +124,11 @@ pub enum Role {
     },
     /// A validator key that is approved and not in the set yet. It catches up and submits its Match.
     Candidate,
+    /// Reads as a client of its member does, and submits nothing.
+    ReadOnlyClient {
+        /// The member that the client belongs to.
+        member: ValidatorIndex,
+    },
 }
 
 /// The holder of a key. Numbers are indexes of [`Registry::members`].
@@ -139,6 +145,7 @@ pub(super) enum KeyRecord {
         member: Option<u32>,
         is_client: bool,
     },
+    ReadOnlyClient(u32),
 }
 
 impl Registry {
@@ -178,6 +185,7 @@ impl Registry {
             quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
             encryption_keys: EncryptionKeys::default(),
+            client_labels: Arc::default(),
         }
     }
 
@@ -196,6 +204,7 @@ impl Registry {
             quotas: QuotaSettings::default(),
             protocol: ProtocolState::default(),
             encryption_keys: EncryptionKeys::default(),
+            client_labels: Arc::default(),
         };
         // No rule reads the last field of that format.
         Option::<Position>::deserialize_reader(reader)?;
@@ -393,6 +402,9 @@ impl Registry {
                 Some(Role::Governance { member: get_member(number).index? })
             }
             KeyRecord::Client(number) => Some(Role::Client { member: get_member(number).index? }),
+            KeyRecord::ReadOnlyClient(number) => {
+                Some(Role::ReadOnlyClient { member: get_member(number).index? })
+            }
             KeyRecord::Auditor { is_suspended } => (!is_suspended).then_some(Role::Auditor),
             KeyRecord::Revoked { .. } => None,
         }
@@ -402,16 +414,20 @@ impl Registry {
 impl KeyRecord {
     fn get_member(self) -> Option<u32> {
         match self {
-            Self::Validator(member) | Self::Governance(member) | Self::Client(member) => {
-                Some(member)
-            }
+            Self::Validator(member)
+            | Self::Governance(member)
+            | Self::Client(member)
+            | Self::ReadOnlyClient(member) => Some(member),
             Self::Auditor { .. } => None,
             Self::Revoked { member, .. } => member,
         }
     }
 
     fn is_client(self) -> bool {
-        matches!(self, Self::Client(_) | Self::Revoked { is_client: true, .. })
+        matches!(
+            self,
+            Self::Client(_) | Self::ReadOnlyClient(_) | Self::Revoked { is_client: true, .. }
+        )
     }
 
     fn mark_revoked(&mut self) {
@@ -420,6 +436,11 @@ impl KeyRecord {
 }
 
 impl Role {
+    /// Returns whether the role neither signs nor relays any entry.
+    pub fn is_read_only(self) -> bool {
+        matches!(self, Self::Auditor | Self::ReadOnlyClient { .. })
+    }
+
     /// Returns whether the role signs governance entries: a member's, or a validator's Match.
     pub fn may_sign_governance(self) -> bool {
         matches!(self, Self::Governance { .. } | Self::Validator(_) | Self::Candidate)

@@ -44,6 +44,8 @@ impl Registry {
                 | GovernanceEntry::Propose(
                     GovernanceAction::ActivateProtocol { .. }
                     | GovernanceAction::SetQuota { .. }
+                    | GovernanceAction::RegisterReadOnlyClient { .. }
+                    | GovernanceAction::LabelClient { .. }
                     | GovernanceAction::RegisterEncryptionKey { .. },
                 ),
             ) if rules <= RuleVersion::Third => Err(GovernanceError::Malformed),

@@ -1,5 +1,6 @@
 //! Which governance entries are valid at a position, and what they change (G1 to G5).
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::encryption_keys::MAX_DAILY_REGISTRATION_COUNT;
@@ -70,6 +71,8 @@ pub enum GovernanceError {
     UnknownClient,
     #[error("the name is taken, or is not 1 to {MAX_NAME_BYTES} bytes without control characters")]
     InvalidName,
+    #[error("the label has control characters or more than {MAX_NAME_BYTES} bytes")]
+    InvalidLabel,
     #[error("an address is not HOST:PORT or [IPV6]:PORT")]
     InvalidAddress,
     #[error(
@@ -221,7 +224,11 @@ impl Registry {
     /// Returns whether `action` registers a client of a member that has no registration left. A
     /// thief can exhaust them, so the limit does not bind a quorum.
     pub(super) fn exceeds_registration_limit(&self, action: &GovernanceAction) -> bool {
-        let GovernanceAction::RegisterClient { member, .. } = action else { return false };
+        let (GovernanceAction::RegisterClient { member, .. }
+        | GovernanceAction::RegisterReadOnlyClient { member, .. }) = action
+        else {
+            return false;
+        };
         let record = self.find_active_member(member);
         record.is_ok_and(|record| record.registration_count >= MAX_REGISTRATION_COUNT)
     }
@@ -234,13 +241,15 @@ impl Registry {
         use GovernanceAction as Action;
         use GovernanceError as Error;
         match action {
-            Action::RegisterClient { member, key } => {
+            Action::RegisterClient { member, key }
+            | Action::RegisterReadOnlyClient { member, key } => {
                 self.find_active_member(member)?;
                 self.check_proven_key(member, key, location)
             }
-            Action::RevokeClient { member, public_key } => {
-                let owner = KeyRecord::Client(self.find_member_number(member)? as u32);
-                require(self.keys.get(public_key) == Some(&owner), Error::UnknownClient)
+            Action::RevokeClient { member, public_key } => self.check_client(member, public_key),
+            Action::LabelClient { member, public_key, label } => {
+                require(label.is_empty() || is_name_valid(label), Error::InvalidLabel)?;
+                self.check_client(member, public_key)
             }
             Action::ReplaceGovernanceKey { member, key } => {
                 self.find_active_member(member)?;
@@ -329,14 +338,36 @@ impl Registry {
         }
     }
 
+    fn check_client(&self, member: &str, key: &PublicKey) -> Result<(), GovernanceError> {
+        let number = self.find_member_number(member)? as u32;
+        let records = [KeyRecord::Client(number), KeyRecord::ReadOnlyClient(number)];
+        let is_client = self.keys.get(key).is_some_and(|record| records.contains(record));
+        require(is_client, GovernanceError::UnknownClient)
+    }
+
+    fn register_client(
+        &mut self,
+        member: &str,
+        key: ProvenKey,
+        build_record: fn(u32) -> KeyRecord,
+    ) {
+        let (number, record) = self.get_checked_member(member);
+        record.registration_count += 1;
+        self.set_key(key.public_key, build_record(number));
+    }
+
     /// `action` must have passed [`Registry::check_action`].
     pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
         use GovernanceAction as Action;
         match action {
             Action::RegisterClient { member, key } => {
-                let (number, record) = self.get_checked_member(&member);
-                record.registration_count += 1;
-                self.set_key(key.public_key, KeyRecord::Client(number));
+                self.register_client(&member, key, KeyRecord::Client);
+            }
+            Action::RegisterReadOnlyClient { member, key } => {
+                self.register_client(&member, key, KeyRecord::ReadOnlyClient);
+            }
+            Action::LabelClient { public_key, label, .. } => {
+                Arc::make_mut(&mut self.client_labels).insert(public_key, label);
             }
             Action::RevokeClient { public_key, .. } => self.revoke_key(&public_key),
             Action::ReplaceGovernanceKey { member, key } => {

@@ -28,6 +28,10 @@ pub struct RegistryView {
     pub proposals: Vec<Proposal>,
     /// The client keys of the member that the caller named.
     pub clients: Vec<PublicKey>,
+    /// Those of `clients` that only read.
+    pub read_only_clients: Vec<PublicKey>,
+    /// The labels of those of `clients` that have one.
+    pub client_labels: BTreeMap<PublicKey, String>,
     /// The validator protocol, and the progress of an upgrade.
     pub protocol: ProtocolState,
     /// The storage quotas.
@@ -46,13 +50,21 @@ impl RegistryView {
         let owner = members.iter().find(|member| Some(&*member.validator.name) == clients_of);
         let clients = owner.and_then(|owner| owner.index).into_iter().flat_map(|member| {
             let roles = registry.iter_roles();
-            roles.filter_map(move |(key, role)| (role == Role::Client { member }).then_some(key))
+            let client_roles = [Role::Client { member }, Role::ReadOnlyClient { member }];
+            roles.filter_map(move |(key, role)| client_roles.contains(&role).then_some(key))
         });
+        let clients: Vec<_> = clients.collect();
+        let is_read_only = |key: &PublicKey| registry.get_role(key).is_some_and(Role::is_read_only);
+        let find_label = |key: &PublicKey| {
+            Some((*key, registry.client_labels.get(key).filter(|it| !it.is_empty())?.clone()))
+        };
         Self {
             entry_count: state.header.entry_count,
             set_number: registry.get_set_number(),
             approval_quorum: registry.get_approval_quorum() as u16,
-            clients: clients.collect(),
+            read_only_clients: clients.iter().copied().filter(is_read_only).collect(),
+            client_labels: clients.iter().filter_map(find_label).collect(),
+            clients,
             members,
             auditors: registry.get_auditors().to_vec(),
             proposals: registry.report_proposals(now),

@@ -1,5 +1,6 @@
 //! The rules of governance entries, and verification across validator-set changes.
 
+mod client_attributes;
 mod encryption_keys;
 mod key_replacement;
 mod member_proof;

@@ -16,7 +16,22 @@ use crate::descriptor::{Descriptor, MemberDescriptor};
 #[derive(clap::Subcommand)]
 pub enum MemberAction {
     /// Register the key of a member system
-    RegisterClient(NewKey),
+    RegisterClient {
+        #[command(flatten)]
+        key: NewKey,
+        /// Let the key read, and never submit
+        #[arg(long)]
+        read_only: bool,
+    },
+    /// Name the system that uses a client key. `list --clients` shows the label to every member
+    LabelClient {
+        /// The public key in hexadecimal, or a public or private key file
+        client_key: String,
+        /// Up to 128 bytes. An empty text removes the label
+        label: String,
+        #[command(flatten)]
+        owner: Owner,
+    },
     /// Revoke the key of a member system permanently
     RevokeClient {
         /// The public key in hexadecimal, or a public or private key file
@@ -148,9 +163,16 @@ impl MemberAction {
             Ok((member, key))
         };
         Ok(match self {
-            Self::RegisterClient(arguments) => {
-                let (member, key) = prove_key(arguments, KeyRole::Client)?;
-                GovernanceAction::RegisterClient { member, key }
+            Self::RegisterClient { key, read_only } => {
+                let (member, key) = prove_key(key, KeyRole::Client)?;
+                match read_only {
+                    true => GovernanceAction::RegisterReadOnlyClient { member, key },
+                    false => GovernanceAction::RegisterClient { member, key },
+                }
+            }
+            Self::LabelClient { client_key, label, owner } => {
+                let public_key = read_public_key(&client_key)?;
+                GovernanceAction::LabelClient { member: get_name(owner)?, public_key, label }
             }
             Self::ReplaceKey(arguments) => {
                 let (member, key) = prove_key(arguments, KeyRole::Governance)?;

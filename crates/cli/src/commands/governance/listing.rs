@@ -48,7 +48,11 @@ pub fn print_registry(view: &RegistryView, committee: &Committee) -> Result<()> 
         lines.push(format_field("public_key", auditor.public_key));
         lines.extend(format_encryption_key(view, &KeyHolder::Auditor(auditor.name.clone())));
     }
-    lines.extend(view.clients.iter().map(|key| format!("Client {key}")));
+    for key in &view.clients {
+        let access = if view.read_only_clients.contains(key) { " (read-only)" } else { "" };
+        lines.push(format!("Client {key}{access}"));
+        lines.extend(view.client_labels.get(key).map(|label| format_field("label", label)));
+    }
     for proposal in &view.proposals {
         let Proposal { proposer, approvals, expires_at, action, .. } = proposal;
         lines.push(format!("Proposal {}", proposal.get_id()));
