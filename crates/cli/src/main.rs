@@ -7,7 +7,7 @@ mod record;
 mod signals;
 mod stream_text;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
@@ -111,22 +111,32 @@ enum Command {
     Completions(completions::Arguments),
 }
 
-fn main() -> ExitCode {
-    match execute_command(Command::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) if error.is::<kiravale_node::LoggedFailure>() => ExitCode::FAILURE,
+fn main() {
+    let exit_code = report_result(execute_command(Command::parse()));
+    // A write error was reported where the command wrote.
+    std::io::stdout().flush().ok();
+    // Other threads may still be in a C library, such as a PKCS#11 module, and crash once its exit
+    // handler has run.
+    signal_hook::low_level::exit(exit_code.into())
+}
+
+/// Prints the error, if any, and returns the exit code.
+fn report_result(result: Result<()>) -> u8 {
+    match result {
+        Ok(()) => 0,
+        Err(error) if error.is::<kiravale_node::LoggedFailure>() => 1,
         Err(error) => {
             output::print_error(&error);
             if error.is::<verify::Undecided>() {
-                verify::Undecided::EXIT_CODE.into()
+                verify::Undecided::EXIT_CODE
             } else if error.is::<stream::StreamRejected>() {
-                stream::StreamRejected::EXIT_CODE.into()
+                stream::StreamRejected::EXIT_CODE
             } else if error.is::<audit::IncompleteAudit>() {
-                audit::IncompleteAudit::EXIT_CODE.into()
+                audit::IncompleteAudit::EXIT_CODE
             } else if error.is::<kiravale_node::UnknownEnd>() {
-                kiravale_node::UnknownEnd::EXIT_CODE.into()
+                kiravale_node::UnknownEnd::EXIT_CODE
             } else {
-                ExitCode::FAILURE
+                1
             }
         }
     }

@@ -32,6 +32,7 @@ define_tests! {
     stream_proof: 3000,
     evidence: 5000,
     key_file: 3000,
+    token_uri: 3000,
     config_file: 10_000,
     record_file: 20_000,
     keyed_record: 20_000,

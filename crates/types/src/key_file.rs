@@ -28,7 +28,7 @@ pub fn write_private_pem(path: &Path, pem: &str) -> io::Result<()> {
 /// Reads a key file. It refuses a file that other users can access. The group may read one that is
 /// read-only or has another owner, as secret stores provide them. An error names `path`.
 pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
-    read_private_pem(path).and_then(|pem| parse_key(&pem)).map_err(|error| {
+    read_private_pem(path).and_then(|pem| parse_key_pem(&pem)).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot read key file {path:?}: {error}"))
     })
 }
@@ -47,20 +47,21 @@ pub fn read_private_pem(path: &Path) -> io::Result<String> {
     read_pem(file, "PRIVATE KEY")
 }
 
-fn parse_key(pem: &str) -> io::Result<SecretKey> {
+/// Parses the result of [`read_private_pem`].
+pub fn parse_key_pem(pem: &str) -> io::Result<SecretKey> {
     SigningKey::from_pkcs8_pem(pem).map(SecretKey).map_err(|error| {
         let message = format!("expected an unencrypted Ed25519 key in PKCS#8 PEM format: {error}");
         io::Error::new(io::ErrorKind::InvalidData, message)
     })
 }
 
-/// Reads the output of `openssl pkey -pubout`, or the public half of a private key file.
-pub fn read_public_key_file(path: &Path) -> io::Result<PublicKey> {
+/// Reads the output of `openssl pkey -pubout`. It returns `None` for a file of another kind.
+pub fn read_public_key_file(path: &Path) -> io::Result<Option<PublicKey>> {
     let pem = read_pem(File::open(path)?, "PUBLIC KEY")?;
     if !pem.contains("-----BEGIN PUBLIC KEY-----") {
-        return Ok(read_key_file(path)?.get_public_key());
+        return Ok(None);
     }
-    PublicKeyBytes::from_public_key_pem(&pem).map(|key| PublicKey(key.0)).map_err(|error| {
+    PublicKeyBytes::from_public_key_pem(&pem).map(|key| Some(PublicKey(key.0))).map_err(|error| {
         let message = format!("expected an Ed25519 public key in PEM format: {error}");
         io::Error::new(io::ErrorKind::InvalidData, message)
     })

@@ -1,15 +1,14 @@
 //! The arguments and the SDK client of the commands that call validators.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use kiravale_client::{Client, ClientConfig, Consortium, Replica, ValidatorStatus, limit_stall};
-use kiravale_types::key_file::read_key_file;
-use kiravale_types::{
-    CommitCertificate, Committee, Position, PublicKey, SecretKey, ValidatorIndex,
+use kiravale_client::{
+    Client, ClientConfig, Consortium, Replica, Signer, ValidatorStatus, limit_stall,
 };
+use kiravale_keys::{KeySource, PrivateKey};
+use kiravale_types::{CommitCertificate, Committee, Position, PublicKey, ValidatorIndex};
 use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
@@ -20,9 +19,9 @@ use crate::signals::StopSignals;
 pub struct CredentialArguments {
     #[command(flatten)]
     pub(super) genesis: GenesisArgument,
-    /// A private key file whose public key is registered
-    #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY")]
-    key: PathBuf,
+    /// A registered key: a private key file, or a PKCS#11 URI (docs/keys.md)
+    #[arg(long, value_name = "FILE", env = "KIRAVALE_KEY", hide_env_values = true)]
+    key: KeySource,
     /// Added to the expiry of signed requests, for a ledger whose time is ahead (docs/runbooks.md)
     #[arg(
         long,
@@ -61,7 +60,7 @@ pub struct Connection {
     pub timeout: Duration,
     pub config: ClientConfig,
     pub(super) consortium: Arc<Consortium>,
-    pub(super) key: Arc<SecretKey>,
+    pub(super) key: Arc<PrivateKey>,
 }
 
 impl CredentialArguments {
@@ -70,8 +69,8 @@ impl CredentialArguments {
         lifetime + Duration::from_secs(self.ledger_time_offset_s.into())
     }
 
-    pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<SecretKey>)> {
-        Ok((self.genesis.open_consortium()?, Arc::new(read_key_file(&self.key)?)))
+    pub fn read_credentials(&self) -> Result<(Arc<Consortium>, Arc<PrivateKey>)> {
+        Ok((self.genesis.open_consortium()?, Arc::new(self.key.open_key()?)))
     }
 }
 
@@ -105,7 +104,7 @@ impl ConnectionArguments {
         // A read that fails before the timeout reports its cause.
         config.read_retry_period = timeout / 3;
         let client = Client::new(consortium.clone(), key.clone(), config.clone())
-            .with_context(|| format!("cannot use key file {:?}", self.credentials.key))?;
+            .with_context(|| format!("cannot use key {}", self.credentials.key))?;
         Ok(Connection { client, public_key, validator, timeout, config, consortium, key })
     }
 }

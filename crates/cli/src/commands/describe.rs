@@ -3,16 +3,16 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kiravale_types::Auditor;
-use kiravale_types::governance::ProvenKey;
+use kiravale_keys::KeySource;
 use kiravale_types::key_file::read_key_file;
+use kiravale_types::{Auditor, Digest};
 
-use super::read_public_key;
+use super::governance::KeyRole;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 use crate::output::print_line;
 
 const KEY_HELP: &str =
-    "A KEY is a private or public key file in PEM format, or 64 hexadecimal digits.";
+    "A KEY is a private or public key file in PEM format, a PKCS#11 URI, or 64 hexadecimal digits.";
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -26,7 +26,7 @@ pub enum Arguments {
         validator_key: PathBuf,
         /// The key that signs the member's governance entries
         #[arg(long, value_name = "KEY")]
-        governance_key: String,
+        governance_key: KeySource,
         /// Where other validators reach the validator
         #[arg(long, value_name = "HOST:PORT")]
         peer_address: String,
@@ -35,7 +35,7 @@ pub enum Arguments {
         api_address: String,
         /// The key of a member system. Repeat it for several
         #[arg(long, value_name = "KEY")]
-        client_key: Vec<String>,
+        client_key: Vec<KeySource>,
     },
     /// Print an auditor's descriptor
     #[command(after_help = KEY_HELP)]
@@ -44,7 +44,7 @@ pub enum Arguments {
         name: String,
         /// Its key
         #[arg(long, value_name = "KEY")]
-        key: String,
+        key: KeySource,
     },
 }
 
@@ -60,24 +60,31 @@ pub fn print_descriptor(arguments: Arguments) -> Result<()> {
             client_key,
         } => {
             let validator_key = read_key_file(&validator_key)?;
-            let private_key = read_key_file(governance_key.as_ref()).ok();
+            let (governance_key, governance_proof) = match governance_key.read_public_key()? {
+                Some(public_key) => (public_key, None),
+                None => {
+                    // A descriptor precedes the genesis file, so its proof names no ledger.
+                    let key = governance_key.open_key()?;
+                    let key = KeyRole::Governance.prove_possession(&key, &Digest::ZERO, &name)?;
+                    (key.public_key, Some(key.proof))
+                }
+            };
             descriptor.members.push(MemberDescriptor {
-                governance_proof: private_key
-                    .map(|key| ProvenKey::prove_descriptor_possession(&key, &name).proof),
+                governance_proof,
                 name,
-                governance_key: read_public_key(&governance_key)?,
+                governance_key,
                 public_key: validator_key.get_public_key(),
                 vrf_key: validator_key.get_vrf_public_key(),
                 peer_address,
                 api_address,
                 clients: client_key
                     .iter()
-                    .map(|key| read_public_key(key))
+                    .map(KeySource::resolve_public_key)
                     .collect::<Result<_>>()?,
             });
         }
         Arguments::Auditor { name, key } => {
-            descriptor.auditors.push(Auditor { name, public_key: read_public_key(&key)? });
+            descriptor.auditors.push(Auditor { name, public_key: key.resolve_public_key()? });
         }
     }
     descriptor.check_addresses()?;

@@ -1,9 +1,9 @@
 //! `kiravale keygen`.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result};
-use kiravale_types::key_file::{read_key_file, write_key_file};
+use kiravale_client::Signer;
+use kiravale_keys::{KeySource, PrivateKey};
+use kiravale_types::key_file::write_key_file;
 use kiravale_types::{PublicKey, SecretKey, VrfPublicKey};
 
 use crate::output::{print_json, print_line, sync_parent_directory};
@@ -11,8 +11,8 @@ use crate::output::{print_json, print_line, sync_parent_directory};
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The private key file to create, with mode 0600
-    key_file: PathBuf,
-    /// Print the public keys of an existing key file instead of generating one
+    key_file: KeySource,
+    /// Print the public keys of an existing key file or of a PKCS#11 URI instead of generating one
     #[arg(long)]
     show: bool,
     /// Print JSON instead of TOML
@@ -23,21 +23,27 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct PublicKeys {
     public_key: PublicKey,
-    /// Only a validator registers this key.
-    vrf_key: VrfPublicKey,
+    /// Only a validator registers this key, so one in a token has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    vrf_key: Option<VrfPublicKey>,
 }
 
 pub fn generate_key(arguments: &Arguments) -> Result<()> {
-    let path = &arguments.key_file;
     let key = if arguments.show {
-        read_key_file(path)?
+        arguments.key_file.open_key()?
     } else {
+        let path = arguments.key_file.get_path();
+        let path = path.context("create a token's key with its own tools, and then pass --show")?;
         let key = SecretKey::generate();
         write_key_file(path, &key)
             .and_then(|()| sync_parent_directory(path))
             .with_context(|| format!("cannot create key file {path:?}"))?;
-        key
+        PrivateKey::File(Box::new(key))
     };
-    let keys = PublicKeys { public_key: key.get_public_key(), vrf_key: key.get_vrf_public_key() };
+    let vrf_key = match &key {
+        PrivateKey::File(key) => Some(key.get_vrf_public_key()),
+        PrivateKey::Token(_) => None,
+    };
+    let keys = PublicKeys { public_key: key.get_public_key(), vrf_key };
     if arguments.json { print_json(&keys) } else { print_line(toml::to_string(&keys)?.trim_end()) }
 }

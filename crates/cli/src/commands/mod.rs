@@ -34,14 +34,13 @@ pub mod trust;
 pub mod upgrade;
 pub mod verify;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use kiravale_client::Consortium;
-use kiravale_types::key_file::read_public_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, PublicKey, ValidatorDescriptor, ValidatorSetHistory};
+use kiravale_types::{Committee, Genesis, ValidatorDescriptor, ValidatorSetHistory};
 
 /// The `--genesis` and `--validator-sets` arguments.
 #[derive(clap::Args)]
@@ -66,12 +65,6 @@ impl GenesisArgument {
         let history_path = self.validator_sets.as_ref().unwrap_or(&default_path);
         Ok(Consortium::open(self.read_genesis()?, history_path)?)
     }
-}
-
-/// `argument` is a public key in hexadecimal, or else the path of a public or private key file.
-fn read_public_key(argument: &str) -> Result<PublicKey> {
-    let key = argument.parse().or_else(|_| read_public_key_file(Path::new(argument)));
-    key.with_context(|| format!("{argument:?} is neither 64 hexadecimal digits nor a key file"))
 }
 
 /// `index` is the value of `--validator`.

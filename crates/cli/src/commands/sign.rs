@@ -4,8 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use kiravale_client::Signer;
 use kiravale_client::record_file::{parse_kind, parse_trade_id};
-use kiravale_types::{EntryKind, Request, RequestContent, RequestId, Timestamp};
+use kiravale_keys::PrivateKey;
+use kiravale_types::stream::StreamUpdate;
+use kiravale_types::{
+    Committee, EntryKind, Envelope, Request, RequestContent, RequestId, Timestamp,
+};
 
 use super::connection::CredentialArguments;
 use super::stream::UpdateArguments;
@@ -52,10 +57,17 @@ pub fn print_signed_request(arguments: &Arguments) -> Result<()> {
         trade_id: arguments.trade_id.clone(),
         payload: payload.into(),
     };
-    print_json(&Request::sign_updates(
-        &consortium.get_committee(),
-        &key,
-        &content,
-        &arguments.updates.build_updates()?,
-    )?)
+    let updates = arguments.updates.build_updates()?;
+    print_json(&sign_request(&consortium.get_committee(), &key, &content, &updates)?)
+}
+
+pub(super) fn sign_request(
+    committee: &Committee,
+    key: &PrivateKey,
+    content: &RequestContent,
+    updates: &[StreamUpdate],
+) -> Result<Request> {
+    let envelope = Envelope::with_updates(committee, key.get_public_key(), content, updates)?;
+    let signature = key.sign_blocking(&envelope.get_signing_message())?;
+    Ok(Request::assemble(&envelope, &signature, &content.payload)?)
 }

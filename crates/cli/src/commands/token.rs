@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use kiravale_client::Signer;
 use kiravale_proto::AccessClaims;
 use kiravale_types::{Digest, Signable, Timestamp, ValidatorDescriptor};
 
@@ -40,7 +41,7 @@ pub fn print_token(arguments: &Arguments) -> Result<()> {
         caller: key.get_public_key(),
         expires_at: Timestamp::read_system_clock().saturating_add(lifetime),
     };
-    let signature = key.sign(&claims.get_signing_message(committee.get_ledger_id()));
+    let signature = key.sign_blocking(&claims.get_signing_message(committee.get_ledger_id()))?;
     let header_value = claims.encode_header(&signature);
     if arguments.curl_config {
         print_line(format_curl_config(validator, &header_value)?)

@@ -1,9 +1,11 @@
 //! Decoders without state. What they accept must be canonical, and only originals may verify.
 
+use std::ffi::OsString;
 use std::fs;
 
 use bytes::Bytes;
 use kiravale_consensus::LinkEvent;
+use kiravale_keys::{KeySource, TokenUri};
 use kiravale_node::NodeConfig;
 use kiravale_types::encoding::{encode, format_json, parse_json};
 use kiravale_types::fixtures::TestConsortium;
@@ -27,6 +29,7 @@ pub struct GenesisTarget;
 pub struct CertificateTarget;
 pub struct KeyFileTarget(TempDir);
 pub struct ConfigTarget;
+pub struct TokenUriTarget;
 
 impl Target for RequestTarget {
     fn build_seeds(&self) -> Vec<Vec<u8>> {
@@ -170,6 +173,22 @@ impl Target for KeyFileTarget {
         let Ok(key) = read_key_file(&path) else { return false };
         assert!(key.get_public_key().verify(input, &key.sign(input)));
         true
+    }
+}
+
+impl Target for TokenUriTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        vec![
+            b"pkcs11:token=A%20B;id=%01;type=private?module-path=/m.so&pin-source=file:/p".to_vec(),
+        ]
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let text = String::from_utf8_lossy(input).into_owned();
+        let is_valid = text.parse::<TokenUri>().is_ok();
+        let displayed_text = KeySource::from(OsString::from(text)).to_string();
+        assert!(!is_valid || !displayed_text.contains('?'), "the query is displayed");
+        is_valid
     }
 }
 

@@ -31,6 +31,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "validator_sets_file" => Box::new(governance::HistoryFileTarget::new()),
         "registry_view" => Box::new(governance::RegistryViewTarget::new()),
         "key_file" => Box::new(formats::KeyFileTarget::new()),
+        "token_uri" => Box::new(formats::TokenUriTarget),
         "config_file" => Box::new(formats::ConfigTarget),
         "record_file" => Box::new(record_file::RecordFileTarget),
         "keyed_record" => Box::new(record_file::KeyedRecordTarget),

@@ -224,7 +224,7 @@ fn find_invalid_entries(
             Some(Role::Validator(_)) => kind.is_system(),
             Some(Role::Client { .. }) => !kind.is_system(),
             Some(Role::Governance { .. } | Role::Candidate) => kind == EntryKind::Governance,
-            Some(Role::Auditor) | None => false,
+            Some(Role::Auditor | Role::ReadOnlyClient { .. }) | None => false,
         };
         let reason = if !is_authorized {
             format!("key {client} is not authorized for kind {kind:?}")

@@ -13,7 +13,24 @@ use crate::stream::{
     EnvelopeUpdate, StreamError, StreamId, StreamOutcome, StreamRejection, StreamState,
     StreamUpdate, read_updates,
 };
-use crate::{Committee, Digest, Entry, MemberId, Position, SecretKey};
+use crate::{Committee, Digest, Entry, MemberId, Position, PublicKey, SecretKey};
+
+impl Envelope {
+    /// Like [`Envelope::new`], with `updates`, which may be empty.
+    pub fn with_updates(
+        committee: &Committee,
+        client: PublicKey,
+        content: &RequestContent,
+        updates: &[StreamUpdate],
+    ) -> Result<Self, StreamError> {
+        let envelope = Self::new(*committee.get_ledger_id(), client, content)?;
+        let request_key = RequestKey { client, request_id: content.request_id };
+        Ok(Self {
+            streams: StreamUpdate::resolve_all(updates, committee, &request_key)?,
+            ..envelope
+        })
+    }
+}
 
 impl Request {
     /// Like [`Request::sign`], with `updates`, which may be empty.
@@ -23,10 +40,7 @@ impl Request {
         content: &RequestContent,
         updates: &[StreamUpdate],
     ) -> Result<Self, StreamError> {
-        let mut envelope =
-            Envelope::new(*committee.get_ledger_id(), key.get_public_key(), content)?;
-        let request_key = RequestKey { client: envelope.client, request_id: content.request_id };
-        envelope.streams = StreamUpdate::resolve_all(updates, committee, &request_key)?;
+        let envelope = Envelope::with_updates(committee, key.get_public_key(), content, updates)?;
         Ok(Self::assemble(&envelope, &key.sign(&envelope.get_signing_message()), &content.payload)?)
     }
 

@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
+use kiravale_client::Signer;
+use kiravale_keys::{KeySource, PrivateKey};
 use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
-use kiravale_types::key_file::read_key_file;
 use kiravale_types::quota::Quota;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Addresses, Digest, PublicKey, SecretKey, Signature, VrfPublicKey};
+use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
 
-use crate::commands::read_public_key;
 use crate::descriptor::{Descriptor, MemberDescriptor};
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
@@ -26,7 +26,7 @@ pub enum MemberAction {
     /// Name the system that uses a client key. `list --clients` shows the label to every member
     LabelClient {
         /// The public key in hexadecimal, or a public or private key file
-        client_key: String,
+        client_key: KeySource,
         /// Up to 128 bytes. An empty text removes the label
         label: String,
         #[command(flatten)]
@@ -35,7 +35,7 @@ pub enum MemberAction {
     /// Revoke the key of a member system permanently
     RevokeClient {
         /// The public key in hexadecimal, or a public or private key file
-        client_key: String,
+        client_key: KeySource,
         #[command(flatten)]
         owner: Owner,
     },
@@ -120,8 +120,8 @@ pub struct Owner {
 
 #[derive(clap::Args)]
 pub struct NewKey {
-    /// The new private key file or, with --proof, the public key in hexadecimal or as a file
-    new_key: String,
+    /// The new private key file or PKCS#11 URI or, with --proof, the public key in hexadecimal or as a file
+    new_key: KeySource,
     /// What `kiravale prove-key` printed for the new key; for a governance key, with `--role governance`
     #[arg(long, value_name = "HEX")]
     proof: Option<Signature>,
@@ -136,11 +136,17 @@ pub enum KeyRole {
 }
 
 impl KeyRole {
-    pub fn prove_possession(self, key: &SecretKey, ledger_id: &Digest, member: &str) -> ProvenKey {
-        match self {
-            Self::Client => ProvenKey::prove_possession(key, ledger_id, member),
-            Self::Governance => ProvenKey::prove_governance_possession(key, ledger_id, member),
-        }
+    pub fn prove_possession(
+        self,
+        key: &PrivateKey,
+        ledger_id: &Digest,
+        member: &str,
+    ) -> Result<ProvenKey> {
+        let consent = match self {
+            Self::Client => ProvenKey::build_client_consent(ledger_id, member),
+            Self::Governance => ProvenKey::build_governance_consent(ledger_id, member),
+        };
+        Ok(ProvenKey { public_key: key.get_public_key(), proof: key.sign_blocking(&consent)? })
     }
 }
 
@@ -155,10 +161,8 @@ impl MemberAction {
         let prove_key = |NewKey { new_key, proof, owner }, role: KeyRole| -> Result<_> {
             let member = get_name(owner)?;
             let key = match proof {
-                Some(proof) => ProvenKey { public_key: read_public_key(&new_key)?, proof },
-                None => {
-                    role.prove_possession(&read_key_file(new_key.as_ref())?, ledger_id, &member)
-                }
+                Some(proof) => ProvenKey { public_key: new_key.resolve_public_key()?, proof },
+                None => role.prove_possession(&new_key.open_key()?, ledger_id, &member)?,
             };
             Ok((member, key))
         };
@@ -171,7 +175,7 @@ impl MemberAction {
                 }
             }
             Self::LabelClient { client_key, label, owner } => {
-                let public_key = read_public_key(&client_key)?;
+                let public_key = client_key.resolve_public_key()?;
                 GovernanceAction::LabelClient { member: get_name(owner)?, public_key, label }
             }
             Self::ReplaceKey(arguments) => {
@@ -179,7 +183,7 @@ impl MemberAction {
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }
             Self::RevokeClient { client_key, owner } => {
-                let public_key = read_public_key(&client_key)?;
+                let public_key = client_key.resolve_public_key()?;
                 GovernanceAction::RevokeClient { member: get_name(owner)?, public_key }
             }
             Self::ChangeAddresses { peer_address, api_address, owner } => {

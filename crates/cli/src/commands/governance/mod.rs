@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::{ClientConfig, Consortium, Error};
+use kiravale_keys::KeySource;
 use kiravale_types::governance::GovernanceEntry;
-use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Digest, PublicKey, Role};
 use serde_json::json;
 
-use self::actions::{KeyRole, MemberAction, QuorumAction};
+pub(super) use self::actions::KeyRole;
+use self::actions::{MemberAction, QuorumAction};
 pub(super) use self::listing::describe_governance;
 use super::GenesisArgument;
 use super::connection::{Connection, ConnectionArguments};
@@ -80,8 +81,8 @@ enum SigningCommand {
 
 #[derive(clap::Args)]
 pub struct ProofArguments {
-    /// The private key file to register
-    key_file: PathBuf,
+    /// The private key file or the PKCS#11 URI of the key to register
+    key_file: KeySource,
     /// The member that will register it
     #[arg(long, value_name = "NAME")]
     member: String,
@@ -141,8 +142,8 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
 
 pub fn print_key_proof(arguments: &ProofArguments) -> Result<()> {
     let ledger_id = arguments.genesis.read_genesis()?.compute_ledger_id();
-    let key = read_key_file(&arguments.key_file)?;
-    print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)))
+    let key = arguments.key_file.open_key()?;
+    print_json(&json!(arguments.role.prove_possession(&key, &ledger_id, &arguments.member)?))
 }
 
 async fn sign_and_submit(

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use kiravale_client::Signer;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Digest, EntryKind, Request, RequestContent, RequestId, Timestamp};
 
 use super::{Arguments, Command, listing};
+use crate::commands::sign::sign_request;
 use crate::output::{OutputFile, print_json, print_line};
 use crate::record::format_timestamp;
 
@@ -41,7 +43,7 @@ pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()
             trade_id: String::new(),
             payload: entry.encode().into(),
         };
-        Request::sign(*ledger_id, &key, &content)
+        sign_request(&consortium.get_committee(), &key, &content, &[])
     };
     let request = sign_entry(&entry)?;
     let cancellation_path = path.with_added_extension(CANCELLATION_EXTENSION);

@@ -12,9 +12,10 @@ fn build_caller(key_number: usize, role: Role) -> Caller {
     let mut key = PublicKey([0; 32]);
     key.0[..size_of::<usize>()].copy_from_slice(&key_number.to_le_bytes());
     let member = match role {
-        Role::Client { member } | Role::Governance { member } | Role::Validator(member) => {
-            Some(MemberId(member.0))
-        }
+        Role::Client { member }
+        | Role::ReadOnlyClient { member }
+        | Role::Governance { member }
+        | Role::Validator(member) => Some(MemberId(member.0)),
         Role::Auditor | Role::Candidate => None,
     };
     Caller { key, role, member, deadline: std::time::Instant::now() }
