@@ -21,6 +21,10 @@ use parking_lot::Mutex;
 /// The time for every link to connect and to change to datagrams.
 const START_DELAY: Duration = Duration::from_millis(2500);
 
+// The allocator of a validator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = 31)]
@@ -55,6 +59,9 @@ struct Arguments {
     loss_percent: f64,
     #[arg(long, default_value_t = 0.0)]
     loss_burst_length: f64,
+    /// Drop all datagrams, so that the links use TCP
+    #[arg(long)]
+    block_udp: bool,
 }
 
 #[derive(Clone)]
@@ -104,7 +111,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let origin = Instant::now();
-    let link = LinkConditions { jitter_ms, loss_percent, loss_burst_length, ..Default::default() };
+    let link = LinkConditions {
+        jitter_ms,
+        loss_percent,
+        loss_burst_length,
+        is_udp_blocked: arguments.block_udp,
+        ..Default::default()
+    };
     let committee = Arc::new(Committee::new(&consortium.genesis));
     let (mut transports, mut recorders) = (Vec::new(), Vec::new());
     for (index, listener) in consortium.committee.iter_validators().zip(listeners) {

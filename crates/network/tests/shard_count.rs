@@ -42,10 +42,10 @@ fn send_after_loss(mtu: usize, lost_count: u64, chunk_bytes: usize) -> std::io::
                 while receiver.poll_chunk().is_some() {}
                 receiver.handle_tick()?;
                 while let Some(record) = receiver.poll_record() {
-                    sender.handle_record(&record.encode())?;
+                    sender.handle_record(record.encode())?;
                 }
                 while let Some(record) = sender.poll_record() {
-                    receiver.handle_record(&record.encode())?;
+                    receiver.handle_record(record.encode())?;
                 }
             }
             std::io::Result::Ok(())

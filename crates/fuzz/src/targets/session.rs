@@ -31,7 +31,7 @@ impl Target for SessionTarget {
             Record::Status { feedback, probe: ProbeReceipt { attempt: 1, datagram_bytes: 0 } }
                 .encode();
         let mut peer = Session::new(OPTIONS, Default::default());
-        peer.handle_record(&confirmation).unwrap();
+        peer.handle_record(confirmation.clone()).unwrap();
         let mut steps = vec![Step::Record(confirmation), Step::Send(9), Step::Send(9), Step::Tick];
         for chunk_bytes in [1300, 10] {
             let mut datagrams = Datagrams::default();
@@ -57,7 +57,7 @@ impl Target for SessionTarget {
 
 fn run_step(session: &mut Session, step: Step) -> io::Result<()> {
     match step {
-        Step::Record(bytes) => session.handle_record(&bytes)?,
+        Step::Record(bytes) => session.handle_record(bytes)?,
         Step::Packet(number, plaintext) => _ = session.handle_packet(number, &plaintext)?,
         Step::Tick => session.handle_tick()?,
         Step::Send(length) if session.has_capacity() => {

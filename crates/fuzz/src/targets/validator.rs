@@ -347,7 +347,7 @@ fn encode_stream(channel: Channel, next_sequence: &mut u64, frames: &[u8]) -> Ve
     let encode_chunk = |bytes| {
         let (sequence, bytes) = (*next_sequence, Bytes::copy_from_slice(bytes));
         *next_sequence += 1;
-        encode(&session::Record::Chunk { sequence, bytes }.encode())
+        encode(&session::Record::Chunk { sequence, bytes: bytes.into() }.encode())
     };
     frames.chunks(MAX_CHUNK_BYTES).flat_map(encode_chunk).collect()
 }

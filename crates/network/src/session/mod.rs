@@ -26,6 +26,7 @@ mod loss;
 mod packetizer;
 mod parity;
 mod path_meter;
+mod reassembly;
 mod receiver;
 mod sender;
 #[cfg(test)]
@@ -37,18 +38,17 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_types::encoding::decode;
 
 use crate::socket::scale_timeout;
 pub use counters::{LinkCounters, LinkEvent};
 pub use loss::LossReport;
 pub use path_meter::{PathMeasurement, PathReport};
-pub use receiver::ReceivedChunk;
+pub use reassembly::ReceivedChunk;
 use receiver::Receiver;
 use sender::Sender;
 pub use warm_up::PADDING_BYTES;
 pub use wire::{
-    Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader,
+    ChunkParts, Datagrams, Feedback, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES, PacketHeader,
     ProbeReceipt, Record, ShardHeader, SymbolHeader, TAG_BYTES, UDP_HEADER_BYTES,
 };
 
@@ -311,10 +311,12 @@ impl Session {
     }
 
     /// Handles an encoded [`Record`] from the TCP connection.
-    pub fn handle_record(&mut self, bytes: &[u8]) -> io::Result<()> {
+    pub fn handle_record(&mut self, bytes: impl Into<Bytes>) -> io::Result<()> {
         self.ticks_since_input = 0;
-        match decode(bytes).map_err(build_violation)? {
-            Record::Chunk { sequence, bytes } => self.receiver.handle_chunk(sequence, bytes),
+        match Record::decode(&bytes.into())? {
+            Record::Chunk { sequence, bytes } => {
+                self.receiver.handle_chunk(sequence, bytes.into_bytes())
+            }
             Record::Status { feedback, probe } => {
                 self.handle_feedback(feedback)?;
                 self.sender.handle_probe_confirmation(probe);

@@ -1,6 +1,5 @@
 //! Cuts chunks into datagrams, and decides how much parity follows each.
 
-use borsh::BorshSerialize;
 use smallvec::{SmallVec, smallvec};
 
 use super::parity::{BLOCK_BYTES, Encoder, ParitySymbol};
@@ -30,6 +29,8 @@ const BUSY_CHUNKS_PER_TICK: u32 = 2;
 const MAX_DEFERRED_SHARD_COUNT: usize = 3;
 /// The weight of the last tick in the mean rate of chunks.
 const RATE_SMOOTHING_FACTOR: f64 = 0.5;
+/// The mean length covers about this many chunks.
+const LENGTH_SMOOTHING_COUNT: usize = 8;
 
 type SymbolParts<'a> = SmallVec<[&'a [u8]; 12]>;
 
@@ -47,6 +48,7 @@ pub(super) struct Packetizer {
     unprotected_count: usize,
     tick_chunk_count: u32,
     chunks_per_tick: f64,
+    mean_chunk_bytes: usize,
 }
 
 impl Packetizer {
@@ -61,6 +63,7 @@ impl Packetizer {
             unprotected_count: 0,
             tick_chunk_count: 0,
             chunks_per_tick: 0.0,
+            mean_chunk_bytes: 0,
         }
     }
 
@@ -89,8 +92,11 @@ impl Packetizer {
             MAX_FAILURE_PROBABILITY,
             MAX_OPEN_PARITY_COUNT,
         );
+        self.mean_chunk_bytes -= self.mean_chunk_bytes / LENGTH_SMOOTHING_COUNT;
+        self.mean_chunk_bytes += chunk_bytes / LENGTH_SMOOTHING_COUNT;
         let symbol_bytes =
-            choose_symbol_bytes(chunk_bytes, open_parity_count).min(self.max_symbol_bytes);
+            choose_symbol_bytes(chunk_bytes, self.mean_chunk_bytes, open_parity_count)
+                .min(self.max_symbol_bytes);
         let shard_bytes = symbol_bytes - SHARD_HEADER_BYTES;
         let shard_count = chunk_bytes.div_ceil(shard_bytes);
         self.counters.add_events(LinkEvent::DataDatagram, shard_count);
@@ -112,9 +118,8 @@ impl Packetizer {
         let (chunk_bytes, shard_bytes) = (chunk_bytes as u32, shard_bytes as u16);
         let mut remainder: Option<&[u8]> = None;
         for index in 0..shard_count as u8 {
-            let mut header = [0; SHARD_HEADER_BYTES];
-            let fields = ShardHeader { sequence, chunk_bytes, shard_bytes, is_unordered, index };
-            fields.serialize(&mut &mut header[..]).expect("`header` has the encoded length");
+            let header =
+                ShardHeader { sequence, chunk_bytes, shard_bytes, is_unordered, index }.encode();
             let mut symbol: SymbolParts = smallvec![&header[..]];
             let mut free_bytes = usize::from(shard_bytes);
             while free_bytes > 0
@@ -133,6 +138,7 @@ impl Packetizer {
             }
             self.write_symbols(number, symbol, earlier_parity.as_ref(), output);
         }
+        earlier_parity.into_iter().for_each(|parity| self.encoder.recycle_parity(parity));
     }
 
     /// Appends the parity to `output` that has waited in vain for a next chunk.
@@ -159,6 +165,7 @@ impl Packetizer {
             let Some(parity) = self.encoder.take_parity(self.max_symbol_bytes) else { return };
             self.counters.add_events(LinkEvent::ParityDatagram, 1);
             self.write_symbols(parity.window.end, SmallVec::new(), Some(&parity), output);
+            self.encoder.recycle_parity(parity);
         }
     }
 
@@ -184,9 +191,11 @@ impl Packetizer {
 }
 
 /// A parity symbol is as long as the longest symbol of its window, so a chunk keeps two symbols for
-/// each that covers it. Lengths double, so that most equal their parity's and share a system call with it.
-fn choose_symbol_bytes(chunk_bytes: usize, open_parity_count: usize) -> usize {
-    let factor = chunk_bytes / (2 * open_parity_count * ETHERNET_SYMBOL_BYTES);
+/// each that covers it. Only symbols as long as their parity share a system call with it. So lengths
+/// double, and follow `mean_bytes` unless the chunk is over three times as long.
+fn choose_symbol_bytes(chunk_bytes: usize, mean_bytes: usize, open_parity_count: usize) -> usize {
+    let typical_bytes = if chunk_bytes > 3 * mean_bytes { chunk_bytes } else { mean_bytes };
+    let factor = typical_bytes / (2 * open_parity_count * ETHERNET_SYMBOL_BYTES);
     // The receiver refuses a chunk of more than `MAX_SHARD_COUNT` shards.
     let min_bytes = chunk_bytes.div_ceil(MAX_SHARD_COUNT) + SHARD_HEADER_BYTES;
     let min_factor = min_bytes.div_ceil(ETHERNET_SYMBOL_BYTES).next_power_of_two();

@@ -45,13 +45,21 @@ pub(super) struct Encoder {
     next_number: u64,
     point_index: u16,
     open_symbols: VecDeque<ParitySymbol>,
+    /// The allocation for the next parity symbol.
+    spare_value: FieldVector,
+}
+
+/// Stands for a source symbol whose bytes the caller of a [`Decoder`] stores.
+pub(super) trait SourceKey: Copy {
+    /// Returns the length of the symbol.
+    fn get_symbol_bytes(&self) -> usize;
 }
 
 /// Restores source symbols by Gauss-Jordan elimination.
 #[derive(Default)]
-pub(super) struct Decoder {
-    /// The source symbols from `first_number`. A missing one is empty.
-    sources: VecDeque<Vec<u8>>,
+pub(super) struct Decoder<K> {
+    /// The source symbols from `first_number`.
+    sources: VecDeque<Option<K>>,
     first_number: u64,
     source_bytes: usize,
     /// No parity symbol of a later chunk starts before it.
@@ -79,7 +87,7 @@ impl Encoder {
             self.open_symbols.push_back(ParitySymbol {
                 window: self.next_number..self.next_number,
                 point_log: self.point_index * POINT_LOG_STEP,
-                value: FieldVector::default(),
+                value: std::mem::take(&mut self.spare_value),
             });
         }
     }
@@ -99,32 +107,43 @@ impl Encoder {
         self.open_symbols.pop_front_if(|it| (1..=max_bytes).contains(&it.value.as_bytes().len()))
     }
 
+    /// Reuses the allocation of a result of [`Encoder::take_parity`].
+    pub fn recycle_parity(&mut self, parity: ParitySymbol) {
+        self.spare_value = parity.value;
+        self.spare_value.0.clear();
+    }
+
     pub fn discard_parity(&mut self) {
         self.open_symbols.clear();
     }
 }
 
-impl Decoder {
+impl<K: SourceKey> Decoder<K> {
     /// Returns whether [`Decoder::restore_sources`] has work.
     pub fn has_queued_parity(&self) -> bool {
         !self.queued_parity.is_empty() || self.equations.values().any(Equation::is_solved)
     }
 
-    pub fn add_source(&mut self, number: u64, symbol: Vec<u8>) {
+    /// Returns the oldest source symbol that [`Decoder::restore_sources`] may read.
+    pub fn find_first_source(&self) -> Option<K> {
+        self.sources.iter().find_map(|key| *key)
+    }
+
+    pub fn add_source(&mut self, number: u64, key: K, symbol: &[u8]) {
         let min_number = number.saturating_sub(MAX_SOURCE_COUNT - 1);
         self.discard_sources(min_number);
         self.equations.retain(|&first_unknown, _| first_unknown >= min_number);
         if self.equations.values().any(|it| it.coefficients.contains_key(&number)) {
             self.insert_equation(Equation {
                 coefficients: [(number, 1)].into(),
-                value: FieldVector::new(&symbol),
+                value: FieldVector::new(symbol),
             });
         }
         let Some(index) = number.checked_sub(self.first_number) else { return };
         let index = index as usize;
-        self.sources.resize(self.sources.len().max(index + 1), Vec::new());
-        self.source_bytes += symbol.len();
-        self.source_bytes -= std::mem::replace(&mut self.sources[index], symbol).len();
+        self.sources.resize(self.sources.len().max(index + 1), None);
+        self.source_bytes += key.get_symbol_bytes();
+        self.source_bytes -= self.sources[index].replace(key).map_or(0, |it| it.get_symbol_bytes());
         while self.source_bytes > MAX_SOURCE_BYTES {
             self.discard_sources(self.first_number + 1);
         }
@@ -151,25 +170,31 @@ impl Decoder {
         }
     }
 
-    /// Applies one queued parity symbol, and returns the source symbols that are then determined.
-    pub fn restore_sources(&mut self) -> Vec<Vec<u8>> {
+    /// Applies one queued parity symbol, and returns the source symbols that are then determined, with
+    /// their numbers, for [`Decoder::add_source`]. `add_symbol` adds the symbol of a key to a vector, or
+    /// returns `None` if that symbol is no longer stored.
+    pub fn restore_sources(
+        &mut self,
+        add_symbol: impl Fn(K, &mut FieldVector) -> Option<()>,
+    ) -> Vec<(u64, FieldVector)> {
         if let Some(parity) = self.queued_parity.pop_front()
             && parity.window.start >= self.first_number
             && (1..=MAX_EQUATION_COUNT).contains(&self.count_missing(&parity.window))
+            && let Some(equation) = self.build_equation(parity, add_symbol)
         {
-            self.insert_equation(self.build_equation(parity));
+            self.insert_equation(equation);
         }
         let solved = self.equations.extract_if(.., |_, it| it.is_solved());
-        let solved: Vec<_> = solved.map(|(number, it)| (number, it.value)).collect();
-        for (number, value) in &solved {
-            self.add_source(*number, value.as_bytes().to_vec());
-        }
-        solved.into_iter().map(|(_, value)| value.0.into_flattened()).collect()
+        solved.map(|(number, it)| (number, it.value)).collect()
     }
 
-    fn get_source(&self, number: u64) -> Option<&[u8]> {
+    pub fn discard_all_sources(&mut self) {
+        self.discard_sources(self.first_number.saturating_add(self.sources.len() as u64));
+    }
+
+    fn get_source(&self, number: u64) -> Option<K> {
         let index = usize::try_from(number.checked_sub(self.first_number)?).ok()?;
-        self.sources.get(index).map(Vec::as_slice).filter(|symbol| !symbol.is_empty())
+        *self.sources.get(index)?
     }
 
     /// Stops counting above [`MAX_EQUATION_COUNT`].
@@ -180,25 +205,31 @@ impl Decoder {
 
     fn discard_sources(&mut self, end_number: u64) {
         let count = end_number.saturating_sub(self.first_number).min(self.sources.len() as u64);
-        self.source_bytes -= self.sources.drain(..count as usize).map(|it| it.len()).sum::<usize>();
+        let keys = self.sources.drain(..count as usize).flatten();
+        self.source_bytes -= keys.map(|it| it.get_symbol_bytes()).sum::<usize>();
         self.first_number = self.first_number.max(end_number);
     }
 
-    fn build_equation(&self, parity: ParitySymbol) -> Equation {
+    fn build_equation(
+        &self,
+        parity: ParitySymbol,
+        add_symbol: impl Fn(K, &mut FieldVector) -> Option<()>,
+    ) -> Option<Equation> {
         let ParitySymbol { window, point_log, .. } = parity;
         let (mut coefficients, mut value) = (BTreeMap::new(), FieldVector::default());
         for number in window.clone() {
             value.multiply_elements(point_log);
-            if let Some(symbol) = self.get_source(number) {
-                // Beyond the parity symbol's length, an honest source symbol has only padding.
-                value.add_bytes(&symbol[..symbol.len().min(parity.value.as_bytes().len())]);
+            if let Some(key) = self.get_source(number) {
+                add_symbol(key, &mut value)?;
+                // An honest source symbol is no longer than its parity symbol.
+                value.0.truncate(parity.value.0.len());
             } else {
                 let log = (window.end - 1 - number) * u64::from(point_log) % u64::from(GF_MODULUS);
                 coefficients.insert(number, tables::get_exp_log().exp[log as usize]);
             }
         }
         value.add_bytes(parity.value.as_bytes());
-        Equation { coefficients, value }
+        Some(Equation { coefficients, value })
     }
 
     fn insert_equation(&mut self, mut equation: Equation) {
@@ -245,6 +276,9 @@ impl Equation {
 
 impl FieldVector {
     fn new(bytes: &[u8]) -> Self {
+        if let (blocks, []) = bytes.as_chunks() {
+            return Self(blocks.to_vec());
+        }
         let mut vector = Self::default();
         vector.add_bytes(bytes);
         vector
@@ -262,7 +296,7 @@ impl FieldVector {
         self.add_parts(&[bytes]);
     }
 
-    fn add_parts(&mut self, parts: &[&[u8]]) {
+    pub fn add_parts(&mut self, parts: &[&[u8]]) {
         let length: usize = parts.iter().map(|part| part.len()).sum();
         self.0.resize(self.0.len().max(length.div_ceil(BLOCK_BYTES)), [0; BLOCK_BYTES]);
         let mut sums = self.0.as_flattened_mut();
@@ -285,6 +319,13 @@ mod tests {
 
     use super::*;
 
+    /// The value and the number of a symbol's equal bytes.
+    impl SourceKey for (u8, usize) {
+        fn get_symbol_bytes(&self) -> usize {
+            self.1
+        }
+    }
+
     #[test]
     fn inconsistent_symbols_keep_the_decoder_within_its_limits() {
         let (mut decoder, mut random) = (Decoder::default(), ChaCha8Rng::seed_from_u64(1));
@@ -292,8 +333,13 @@ mod tests {
             let number = number - random.random_range(0..50);
             let bytes = vec![random.random(); 60_000 >> random.random_range(0..16)];
             match random.random_range(0..5) {
-                0 => _ = decoder.restore_sources(),
-                1 | 2 => decoder.add_source(number, bytes),
+                0 => {
+                    _ = decoder.restore_sources(|(byte, length), sum| {
+                        sum.add_bytes(&vec![byte; length]);
+                        Some(())
+                    })
+                }
+                1 | 2 => decoder.add_source(number, (bytes[0], bytes.len()), &bytes),
                 _ => decoder.add_parity(
                     number - random.random_range(0..50)..number,
                     random.random(),
@@ -303,7 +349,9 @@ mod tests {
             let equation_bytes = decoder.equations.values().map(|it| it.value.as_bytes().len());
             assert!(equation_bytes.sum::<usize>() <= MAX_EQUATION_BYTES);
             assert!(decoder.equations.len().max(decoder.queued_parity.len()) <= MAX_EQUATION_COUNT);
-            assert!(decoder.sources.iter().map(Vec::len).sum::<usize>() <= MAX_SOURCE_BYTES);
+            assert!(
+                decoder.sources.iter().flatten().map(|it| it.1).sum::<usize>() <= MAX_SOURCE_BYTES
+            );
             assert!(decoder.sources.len() as u64 <= MAX_SOURCE_COUNT);
         }
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::loss::LossEstimator;
 use super::parity::Decoder;
 use super::path_meter::PathMeter;
+use super::reassembly::{ChunkBuffer, ReceivedChunk, RetainedChunks};
 use super::wire::MAX_SHARD_COUNT;
 use super::{
     CHUNK_OVERHEAD_BYTES, Feedback, LinkCounters, LinkEvent, MAX_CHUNK_BYTES, ProbeReceipt, Record,
@@ -32,7 +33,8 @@ pub(super) struct Receiver {
     counters: LinkCounters,
     consumed_count: u64,
     /// The chunks from `consumed_count` of which something has arrived.
-    chunks: BTreeMap<u64, ReceivedChunk>,
+    chunks: BTreeMap<u64, ChunkBuffer>,
+    retained_chunks: RetainedChunks,
     buffered_bytes: usize,
     /// The unordered chunks that were completed behind a gap.
     early_sequences: BTreeSet<u64>,
@@ -59,19 +61,7 @@ pub(super) struct Receiver {
     probe: ProbeReceipt,
     next_packet_number: u64,
     loss: LossEstimator,
-    decoder: Decoder,
-}
-
-/// The shards of one chunk.
-pub struct ReceivedChunk {
-    chunk_bytes: usize,
-    shard_bytes: usize,
-    /// The shards up to the last one that has arrived. A missing one is zeros.
-    data: Vec<u8>,
-    /// One bit for each shard that is missing.
-    missing_mask: u64,
-    /// Whether it is delivered ahead of the stream. Its entry in the window then has no data.
-    is_early: bool,
+    decoder: Decoder<ShardHeader>,
 }
 
 impl Receiver {
@@ -84,6 +74,7 @@ impl Receiver {
             counters,
             consumed_count: 0,
             chunks: BTreeMap::new(),
+            retained_chunks: RetainedChunks::default(),
             buffered_bytes: 0,
             early_sequences: BTreeSet::new(),
             seen_end: 0,
@@ -178,15 +169,13 @@ impl Receiver {
             }
         }
         let chunk = self.chunks.get_mut(&self.early_sequences.pop_first()?)?;
-        chunk.is_early = true;
-        Some(ReceivedChunk { data: std::mem::take(&mut chunk.data), ..*chunk })
+        chunk.is_delivered = true;
+        Some(ReceivedChunk { bytes: chunk.find_complete_bytes()?.clone(), is_early: true })
     }
 
     fn take_first_chunk(&mut self) -> Option<ReceivedChunk> {
-        let entry = self.chunks.first_entry()?;
-        if *entry.key() != self.consumed_count || !entry.get().is_complete() {
-            return None;
-        }
+        let entry = self.chunks.first_entry().filter(|it| *it.key() == self.consumed_count)?;
+        let bytes = entry.get().find_complete_bytes()?.clone();
         let chunk = entry.remove();
         let counted_bytes = chunk.chunk_bytes + CHUNK_OVERHEAD_BYTES;
         self.early_sequences.remove(&self.consumed_count);
@@ -195,7 +184,13 @@ impl Receiver {
         self.unacknowledged_bytes += counted_bytes;
         self.is_status_due |=
             self.unacknowledged_bytes >= self.window_bytes / WINDOW_ACKNOWLEDGEMENT_DIVISOR;
-        Some(chunk)
+        let min_sequence = self.decoder.find_first_source().map_or(u64::MAX, |it| it.sequence);
+        self.retained_chunks.append_chunk(bytes.clone(), min_sequence);
+        // Chunks over TCP have displaced the window, and would otherwise stay retained.
+        if self.seen_end.checked_sub(1).is_some_and(|it| self.retained_chunks.has_discarded(it)) {
+            self.decoder.discard_all_sources();
+        }
+        Some(ReceivedChunk { bytes, is_early: chunk.is_delivered })
     }
 
     /// If `packet_number` is the highest so far, returns how many packets the path lost before it. A
@@ -226,7 +221,7 @@ impl Receiver {
 
     pub fn handle_chunk(&mut self, sequence: u64, bytes: Bytes) -> io::Result<()> {
         if let Some(chunk) = self.find_incomplete_chunk(sequence, bytes.len(), bytes.len())? {
-            (chunk.data, chunk.missing_mask) = (bytes.into(), 0);
+            chunk.set_bytes(bytes);
         }
         self.skip_complete_chunks();
         Ok(())
@@ -244,8 +239,7 @@ impl Receiver {
             self.decoder.add_parity(window_start..header.number, header.point_log, parity);
         }
         if !source.is_empty() {
-            self.handle_source(source)?;
-            self.decoder.add_source(header.number, source.to_vec());
+            self.handle_source(header.number, source)?;
         }
         Ok(())
     }
@@ -255,7 +249,13 @@ impl Receiver {
     }
 
     pub fn apply_parity(&mut self) -> io::Result<()> {
-        self.decoder.restore_sources().iter().try_for_each(|source| self.handle_source(source))
+        let sources = self.decoder.restore_sources(|header, sum| {
+            let data = self.chunks.get(&header.sequence).map(ChunkBuffer::get_data);
+            let data = data.or_else(|| self.retained_chunks.find_chunk(header.sequence))?;
+            sum.add_parts(&[&header.encode(), data.get(header.get_offsets())?]);
+            Some(())
+        });
+        sources.iter().try_for_each(|(number, it)| self.handle_source(*number, it.as_bytes()))
     }
 
     pub fn handle_announcement(&mut self, sent_count: u64) -> io::Result<()> {
@@ -291,17 +291,24 @@ impl Receiver {
         self.unacknowledged_tick_count += u32::from(self.consumed_count > deferred_end);
     }
 
-    fn handle_source(&mut self, mut source: &[u8]) -> io::Result<()> {
-        let header = ShardHeader::deserialize(&mut source).map_err(build_violation)?;
+    /// A restored `symbol` is followed by padding.
+    fn handle_source(&mut self, number: u64, symbol: &[u8]) -> io::Result<()> {
+        let mut body = symbol;
+        let header = ShardHeader::deserialize(&mut body).map_err(build_violation)?;
+        let Some(shard) = body.get(..header.get_offsets().len()).filter(|it| !it.is_empty()) else {
+            let message = format!("a shard of {} bytes does not match {header:?}", body.len());
+            return Err(build_violation(message));
+        };
         let (sequence, chunk_bytes) = (header.sequence, header.chunk_bytes as usize);
         if let Some(chunk) =
             self.find_incomplete_chunk(sequence, chunk_bytes, header.shard_bytes.into())?
         {
-            chunk.add_shard(header, source)?;
+            chunk.add_shard(header, shard)?;
             if header.is_unordered && chunk.is_complete() && sequence > self.consumed_count {
                 self.early_sequences.insert(sequence);
             }
         }
+        self.decoder.add_source(number, header, symbol);
         self.seen_end = self.seen_end.max(sequence + 1);
         // The parity of the next chunk may restore one, and a path may reorder neighboring packets.
         self.lost_end = self.lost_end.max(sequence.saturating_sub(1));
@@ -314,7 +321,7 @@ impl Receiver {
     }
 
     fn is_complete(&self, sequence: u64) -> bool {
-        self.chunks.get(&sequence).is_some_and(ReceivedChunk::is_complete)
+        self.chunks.get(&sequence).is_some_and(ChunkBuffer::is_complete)
     }
 
     /// Keeps the chunk at `requested_end` incomplete.
@@ -330,7 +337,7 @@ impl Receiver {
         sequence: u64,
         chunk_bytes: usize,
         shard_bytes: usize,
-    ) -> io::Result<Option<&mut ReceivedChunk>> {
+    ) -> io::Result<Option<&mut ChunkBuffer>> {
         let Some(distance) = sequence.checked_sub(self.consumed_count) else { return Ok(None) };
         let max_distance = self.get_max_chunk_count();
         let chunk = match self.chunks.entry(sequence) {
@@ -347,53 +354,12 @@ impl Receiver {
                 if self.buffered_bytes > self.window_bytes || distance > max_distance {
                     return Err(build_violation(format!("chunk {sequence} exceeds the window")));
                 }
-                entry.insert(ReceivedChunk {
-                    chunk_bytes,
-                    shard_bytes,
-                    data: Vec::new(),
-                    missing_mask: (1 << chunk_bytes.div_ceil(shard_bytes)) - 1,
-                    is_early: false,
-                })
+                entry.insert(ChunkBuffer::new(chunk_bytes, shard_bytes))
             }
         };
         if chunk.chunk_bytes != chunk_bytes {
             return Err(build_violation(format!("chunk {sequence} has two lengths")));
         }
         Ok((!chunk.is_complete()).then_some(chunk))
-    }
-}
-
-impl ReceivedChunk {
-    /// Returns whether an earlier chunk of the stream is still missing.
-    pub fn is_early(&self) -> bool {
-        self.is_early
-    }
-
-    /// Returns the bytes of the chunk.
-    pub fn into_bytes(self) -> Vec<u8> {
-        self.data
-    }
-
-    fn is_complete(&self) -> bool {
-        self.missing_mask == 0
-    }
-
-    /// A restored shard is followed by padding.
-    fn add_shard(&mut self, header: ShardHeader, bytes: &[u8]) -> io::Result<()> {
-        let offset = usize::from(header.index) * self.shard_bytes;
-        let length = self.chunk_bytes.saturating_sub(offset).min(self.shard_bytes);
-        let Some(shard) = bytes.get(..length).filter(|shard| !shard.is_empty()) else {
-            let message = format!("a shard of {} bytes does not match {header:?}", bytes.len());
-            return Err(build_violation(message));
-        };
-        self.missing_mask &= !(1 << header.index);
-        if offset < self.data.len() {
-            self.data[offset..][..length].copy_from_slice(shard);
-        } else {
-            self.data.reserve_exact(self.chunk_bytes - self.data.len());
-            self.data.resize(offset, 0);
-            self.data.extend_from_slice(shard);
-        }
-        Ok(())
     }
 }

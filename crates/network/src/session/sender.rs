@@ -11,8 +11,9 @@ use super::packetizer::{MAX_SYMBOL_BYTES, Packetizer};
 use super::warm_up::{PADDING_BYTES, WarmUp};
 use super::wire::{BASE_SYMBOL_BYTES, SYMBOL_OVERHEAD_BYTES};
 use super::{
-    CHUNK_OVERHEAD_BYTES, Datagrams, ETHERNET_MTU, Feedback, KEEPALIVE_TICK_COUNT, LinkCounters,
-    LinkEvent, PacketHeader, ProbeReceipt, Record, SessionOptions, TICK_INTERVAL, build_violation,
+    CHUNK_OVERHEAD_BYTES, ChunkParts, Datagrams, ETHERNET_MTU, Feedback, KEEPALIVE_TICK_COUNT,
+    LinkCounters, LinkEvent, PacketHeader, ProbeReceipt, Record, SessionOptions, TICK_INTERVAL,
+    build_violation,
 };
 
 /// The interval between announcements.
@@ -226,11 +227,9 @@ impl Sender {
             self.resent_bytes += chunk.chunk_bytes;
             self.counters.add_events(LinkEvent::ResentChunk, 1);
         }
-        let mut bytes = Vec::with_capacity(chunk.chunk_bytes);
-        for number in chunk.part_numbers.clone() {
-            bytes.extend_from_slice(&self.parts[number - self.acknowledged_part_count]);
-        }
-        Some(Record::Chunk { sequence, bytes: bytes.into() })
+        let parts =
+            chunk.part_numbers.clone().map(|it| &self.parts[it - self.acknowledged_part_count]);
+        Some(Record::Chunk { sequence, bytes: ChunkParts(parts.cloned().collect()) })
     }
 
     pub fn take_resent_bytes(&mut self) -> usize {

@@ -87,7 +87,7 @@ impl Pair {
                 if let Record::Padding { bytes, .. } = &record {
                     self.padding_bytes += bytes.len();
                 }
-                self.receiver.handle_record(&record.encode()).unwrap();
+                self.receiver.handle_record(record.encode()).unwrap();
             }
             while self.receiver.has_queued_parity() {
                 self.receiver.apply_parity().unwrap();
@@ -97,7 +97,7 @@ impl Pair {
             }
             while let Some(record) = self.receiver.poll_record() {
                 if !(self.drops_requests && matches!(record, Record::Request { .. })) {
-                    self.sender.handle_record(&record.encode()).unwrap();
+                    self.sender.handle_record(record.encode()).unwrap();
                 }
             }
         }
@@ -357,8 +357,8 @@ fn records_outside_the_window_end_the_session() {
     for mut records in scripts {
         let (mut session, last) =
             (Session::new(OPTIONS, LinkCounters::default()), records.pop().unwrap());
-        records.iter().for_each(|record| session.handle_record(&record.encode()).unwrap());
-        let error = session.handle_record(&last.encode()).unwrap_err();
+        records.iter().for_each(|record| session.handle_record(record.encode()).unwrap());
+        let error = session.handle_record(last.encode()).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 }
@@ -549,7 +549,7 @@ fn activity_of_another_session_replaces_keepalives_only_while_nothing_is_outstan
     };
     assert!((0..100).all(|_| run_tick(&mut pair.sender)) && !pair.sender.has_output());
     pair.create_packets(100);
-    pair.receiver.handle_record(&Record::Announcement { sent_count: 1 }.encode()).unwrap();
+    pair.receiver.handle_record(Record::Announcement { sent_count: 1 }.encode()).unwrap();
     for session in [&mut pair.sender, &mut pair.receiver] {
         assert!(!(0..100).all(|_| run_tick(session)), "a missing chunk outlasts 5 s");
     }

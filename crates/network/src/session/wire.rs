@@ -1,10 +1,14 @@
 //! The records and datagrams of a session, in Borsh (`docs/links.md`).
 
+use std::io;
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kiravale_types::encoding::encode;
+use kiravale_types::encoding::{decode, encode};
 use smallvec::SmallVec;
 
+use super::parity::SourceKey;
 use super::{LossReport, PathReport};
 
 /// The bytes before a datagram's plaintext: the session id and the packet number.
@@ -25,7 +29,10 @@ pub(super) const SHARD_HEADER_BYTES: usize = 16;
 /// The largest chunk on any path.
 pub const MAX_CHUNK_BYTES: usize = 512 << 10;
 /// The largest encoded [`Record`].
-pub const MAX_RECORD_BYTES: usize = MAX_CHUNK_BYTES + 13;
+pub const MAX_RECORD_BYTES: usize = CHUNK_HEADER_BYTES + MAX_CHUNK_BYTES;
+/// The index of [`Record::Chunk`], and the encoded length of that record without its bytes.
+const CHUNK_INDEX: u8 = 0;
+const CHUNK_HEADER_BYTES: usize = 13;
 /// The encoded length of [`PacketHeader::Symbols`]. A shorter header is padded.
 const PACKET_HEADER_BYTES: usize = 32;
 
@@ -34,7 +41,7 @@ const PACKET_HEADER_BYTES: usize = 32;
 #[allow(missing_docs)]
 pub enum Record {
     /// A whole chunk.
-    Chunk { sequence: u64, bytes: Bytes },
+    Chunk { sequence: u64, bytes: ChunkParts },
     /// Also the keepalive.
     Status { feedback: Feedback, probe: ProbeReceipt },
     /// Asks for the chunks from `start` to before `end`.
@@ -52,6 +59,10 @@ pub enum Record {
     /// A round of padding has arrived.
     PaddingReceipt,
 }
+
+/// The bytes of a chunk, which are not copied to one buffer. It is encoded as their concatenation.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ChunkParts(pub(super) SmallVec<[Bytes; 2]>);
 
 /// The start of a datagram's plaintext.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,7 +112,7 @@ pub struct ProbeReceipt {
 }
 
 /// Identifies one shard of a chunk.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardHeader {
     /// The chunk's number, from 0.
     pub sequence: u64,
@@ -121,7 +132,7 @@ pub struct Datagrams {
     /// Their concatenation.
     pub bytes: Vec<u8>,
     /// The length of each.
-    pub lengths: SmallVec<[usize; 3]>,
+    pub lengths: SmallVec<[usize; 8]>,
 }
 
 impl Datagrams {
@@ -160,5 +171,75 @@ impl Record {
     /// Returns the encoding, without the length that precedes it on the connection.
     pub fn encode(&self) -> Vec<u8> {
         encode(self)
+    }
+
+    /// Decodes `bytes`, with which a chunk shares its allocation.
+    pub(super) fn decode(bytes: &Bytes) -> io::Result<Self> {
+        if let Some((header, body)) = bytes.split_at_checked(CHUNK_HEADER_BYTES)
+            && let Ok((CHUNK_INDEX, sequence, length)) = decode::<(u8, u64, u32)>(header)
+            && length as usize == body.len()
+        {
+            return Ok(Self::Chunk { sequence, bytes: bytes.slice_ref(body).into() });
+        }
+        decode(bytes).map_err(super::build_violation)
+    }
+
+    /// Like [`Record::encode`], with no copy of a chunk.
+    pub(crate) fn encode_parts(self) -> SmallVec<[Bytes; 4]> {
+        let Self::Chunk { sequence, bytes } = self else {
+            return SmallVec::from_iter([self.encode().into()]);
+        };
+        let header = encode(&(CHUNK_INDEX, sequence, bytes.compute_length()));
+        std::iter::once(header.into()).chain(bytes.0).collect()
+    }
+}
+
+impl ChunkParts {
+    pub(super) fn into_bytes(mut self) -> Bytes {
+        if self.0.len() == 1 { self.0.remove(0) } else { self.0.concat().into() }
+    }
+
+    fn compute_length(&self) -> u32 {
+        self.0.iter().map(|part| part.len() as u32).sum()
+    }
+}
+
+impl<T: Into<Bytes>> From<T> for ChunkParts {
+    fn from(bytes: T) -> Self {
+        Self(SmallVec::from_iter([bytes.into()]))
+    }
+}
+
+impl BorshSerialize for ChunkParts {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.compute_length().serialize(writer)?;
+        self.0.iter().try_for_each(|part| writer.write_all(part))
+    }
+}
+
+impl BorshDeserialize for ChunkParts {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Vec::<u8>::deserialize_reader(reader).map(Self::from)
+    }
+}
+
+impl ShardHeader {
+    pub(super) fn encode(&self) -> [u8; SHARD_HEADER_BYTES] {
+        let mut bytes = [0; SHARD_HEADER_BYTES];
+        self.serialize(&mut &mut bytes[..]).expect("`bytes` has the encoded length");
+        bytes
+    }
+
+    /// Returns the offsets of the shard in its chunk. They are empty if `index` is too high.
+    pub(super) fn get_offsets(&self) -> Range<usize> {
+        let (chunk_bytes, shard_bytes) = (self.chunk_bytes as usize, usize::from(self.shard_bytes));
+        let start = chunk_bytes.min(usize::from(self.index) * shard_bytes);
+        start..chunk_bytes.min(start + shard_bytes)
+    }
+}
+
+impl SourceKey for ShardHeader {
+    fn get_symbol_bytes(&self) -> usize {
+        SHARD_HEADER_BYTES + self.get_offsets().len()
     }
 }

@@ -1,27 +1,34 @@
 //! Frames on the wire: a little-endian `u32` length, then that many bytes.
 
-use std::io;
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::LazyLock;
 use std::task::{Context, Poll};
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
+use smallvec::SmallVec;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufWriter, ReadBuf, ReadHalf, WriteHalf};
+use tokio_util::io::poll_read_buf;
 
 use super::handshake::PeerStream;
 
 /// A length with no frame after it. It shows that the connection is alive.
 pub(super) const KEEPALIVE_LENGTH: u32 = u32::MAX;
 pub(super) const HEADER_BYTES: usize = size_of::<u32>();
-/// The plaintext of the largest TLS record.
-const RECORD_BYTES: usize = 16 << 10;
+/// The rest of a longer frame is read directly into its own allocation.
+const READ_BUFFER_BYTES: usize = 1 << 10;
 /// What rustls encrypts before it writes to the socket.
 pub(super) const WRITE_BUFFER_BYTES: usize = 64 << 10;
 /// After this much input the task yields, so that a flooding peer cannot monopolize a worker.
 pub(super) const READ_BUDGET_BYTES: usize = 64 << 10;
+/// A frame shares a chunk of at most this many times its length.
+const MAX_SHARED_CHUNK_FACTOR: usize = 4;
+/// The most parts in one vectored write.
+const MAX_SLICE_COUNT: usize = 64;
 
-/// Splits a byte stream into frames. Each frame is copied to an allocation of its own, because a
-/// slice of the read buffer would keep the whole buffer alive for as long as the frame is retained.
+/// Splits a byte stream into frames. A frame shares only a buffer of about its own size, because
+/// it keeps the whole buffer alive for as long as it is retained.
 pub(super) struct FrameDecoder {
     max_frame_bytes: usize,
     header: Vec<u8>,
@@ -34,20 +41,32 @@ impl FrameDecoder {
         Self { max_frame_bytes, header: Vec::new(), body: None }
     }
 
-    /// Like [`FrameDecoder::decode_frames`], with no copy if `chunk` is exactly one frame.
+    /// Like [`FrameDecoder::decode_frames`], with no copy of a frame that fills much of `chunk`.
     pub(super) fn decode_chunk(
         &mut self,
-        chunk: Vec<u8>,
+        chunk: &Bytes,
         frames: &mut Vec<Bytes>,
     ) -> io::Result<()> {
-        let is_one_frame = chunk.split_first_chunk().is_some_and(|(length, body)| {
-            u32::from_le_bytes(*length) as usize == body.len() && body.len() <= self.max_frame_bytes
-        });
-        if !is_one_frame || self.body.is_some() || !self.header.is_empty() {
-            return self.decode_frames(&chunk, frames);
+        let mut input = &chunk[..];
+        while self.is_between_frames()
+            && let Some((length, body)) = input.split_first_chunk()
+            && let Some((frame, remainder)) =
+                body.split_at_checked(u32::from_le_bytes(*length) as usize)
+            && frame.len() <= self.max_frame_bytes
+        {
+            let is_shared = MAX_SHARED_CHUNK_FACTOR * frame.len() >= chunk.len();
+            frames.push(if is_shared {
+                chunk.slice_ref(frame)
+            } else {
+                Bytes::copy_from_slice(frame)
+            });
+            input = remainder;
         }
-        frames.push(Bytes::from(chunk).split_off(HEADER_BYTES));
-        Ok(())
+        self.decode_frames(input, frames)
+    }
+
+    fn is_between_frames(&self) -> bool {
+        self.body.is_none() && self.header.is_empty()
     }
 
     /// Consumes `input`, and appends the frames that it completes to `frames`.
@@ -94,11 +113,15 @@ pub(super) struct FrameReader<'a> {
 
 impl<'a> FrameReader<'a> {
     pub(super) fn new(stream: &'a mut ReadHalf<PeerStream>, max_frame_bytes: usize) -> Self {
-        Self { stream, decoder: FrameDecoder::new(max_frame_bytes), buffer: vec![0; RECORD_BYTES] }
+        Self {
+            stream,
+            decoder: FrameDecoder::new(max_frame_bytes),
+            buffer: vec![0; READ_BUFFER_BYTES],
+        }
     }
 
     pub(super) fn is_between_frames(&self) -> bool {
-        self.decoder.body.is_none() && self.decoder.header.is_empty()
+        self.decoder.is_between_frames()
     }
 
     /// Decodes the available input, up to [`READ_BUDGET_BYTES`], and returns its size.
@@ -110,13 +133,19 @@ impl<'a> FrameReader<'a> {
         let mut read_bytes = 0;
         while read_bytes < READ_BUDGET_BYTES {
             let mut buffer = ReadBuf::new(&mut self.buffer);
-            if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
-                break;
+            let stream = Pin::new(&mut self.stream);
+            let result = match &mut self.decoder.body {
+                Some((length, body)) => {
+                    let missing_bytes = *length - body.len();
+                    poll_read_buf(stream, context, &mut body.limit(missing_bytes))?
+                }
+                None => stream.poll_read(context, &mut buffer)?.map(|()| buffer.filled().len()),
+            };
+            match result {
+                Poll::Pending => break,
+                Poll::Ready(0) => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+                Poll::Ready(byte_count) => read_bytes += byte_count,
             }
-            if buffer.filled().is_empty() {
-                return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-            }
-            read_bytes += buffer.filled().len();
             self.decoder.decode_frames(buffer.filled(), frames)?;
         }
         if read_bytes == 0 { Poll::Pending } else { Poll::Ready(Ok(read_bytes)) }
@@ -137,12 +166,26 @@ pub(super) fn create_writer<S: AsyncWrite>(stream: S) -> BufWriter<S> {
     BufWriter::with_capacity(WRITE_BUFFER_BYTES, stream)
 }
 
-pub(super) async fn write_frame(
-    writer: &mut BufWriter<WriteHalf<PeerStream>>,
-    frame: &[u8],
+/// Writes and removes all of `parts`, which share TLS records with no copy before the encryption.
+pub(super) async fn write_parts(
+    writer: &mut WriteHalf<PeerStream>,
+    parts: &mut VecDeque<Bytes>,
 ) -> io::Result<()> {
-    writer.write_u32_le(frame.len() as u32).await?;
-    writer.write_all(frame).await
+    parts.retain(|part| !part.is_empty());
+    while !parts.is_empty() {
+        let slices = parts.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part));
+        let slices: SmallVec<[_; 8]> = slices.collect();
+        let mut written_bytes = writer.write_vectored(&slices).await?;
+        drop(slices);
+        if written_bytes == 0 {
+            return Err(io::ErrorKind::WriteZero.into());
+        }
+        while let Some(part) = parts.pop_front_if(|part| part.len() <= written_bytes) {
+            written_bytes -= part.len();
+        }
+        parts.front_mut().into_iter().for_each(|part| part.advance(written_bytes));
+    }
+    writer.flush().await
 }
 
 /// Moves bytes from `input` to `buffer`, and returns whether `buffer` has reached `length`.

@@ -85,7 +85,7 @@ pub struct Peer {
 /// The receiver of a transport's frames. All control and lane connections call it on one
 /// thread, so long computations belong elsewhere.
 pub trait FrameHandler: Send + Sync + 'static {
-    /// Handles the frames of one read, in order. Each frame owns an allocation of about its size.
+    /// Handles the frames of one read, in order. A frame keeps at most four times its size allocated.
     ///
     /// This connection, and no other, is not read until the future completes, so waiting applies
     /// backpressure to `peer`. The future is dropped if the connection ends.

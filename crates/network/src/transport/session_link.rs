@@ -1,5 +1,6 @@
 //! Serves the TCP connection of a [`Session`]. The endpoint's event loop does the rest.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
@@ -7,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
@@ -15,7 +16,9 @@ use super::cipher::{Opener, Sealer, export_keys};
 use super::connection::{Link, MIN_ACCEPT_INTERVAL, isolate_wakeups};
 use super::directory::LinkRole;
 use super::endpoint::{SessionDriver, SessionHandle};
-use super::framing::{FrameReader, READ_BUDGET_BYTES, create_writer, write_frame};
+use super::framing::{
+    FrameReader, READ_BUDGET_BYTES, WRITE_BUFFER_BYTES, encode_length, write_parts,
+};
 use super::handshake::{PeerStream, inspect_socket};
 use super::send_queue::OpenQueue;
 use super::{Channel, FrameHandler};
@@ -30,6 +33,8 @@ use crate::uplink::{TrafficClass, TurnRequest, add_tcp_headers};
 const IPV6_EXTRA_BYTES: usize = 20;
 /// A window of twice this carries the busiest lane at any intercontinental round trip.
 const MAX_WARM_UP_BYTES: usize = 2 << 20;
+/// The same for the proposals of a sequencer.
+const MAX_CONTROL_WARM_UP_BYTES: usize = 64 << 10;
 /// The links of a validator have this many different intervals, so that few send padding at a time.
 const WARM_UP_INTERVAL_COUNT: u32 = 32;
 const MIN_WARM_UP_INTERVAL: Duration = Duration::from_millis(500);
@@ -84,7 +89,10 @@ impl<H: FrameHandler> Link<H> {
         let fraction = round_trip.div_duration_f64(duration).min(1.0);
         let round_interval = MIN_WARM_UP_INTERVAL
             + u32::from(self.peer.get_member().0) % WARM_UP_INTERVAL_COUNT * TICK_INTERVAL;
-        session.enable_warm_up((fraction * MAX_WARM_UP_BYTES as f64) as usize, round_interval);
+        let max_bytes =
+            if channel == Channel::Control { MAX_CONTROL_WARM_UP_BYTES } else { MAX_WARM_UP_BYTES };
+        let share_bytes = (fraction * MAX_WARM_UP_BYTES as f64) as usize;
+        session.enable_warm_up(share_bytes.min(max_bytes), round_interval);
         let handle = self.endpoint.register_session(session, setup, self.peer.clone(), channel);
         // Each branch creates work only for later ones, and a poll visits all of them in order. So
         // they need not wake one another.
@@ -150,10 +158,10 @@ impl<H: FrameHandler> Link<H> {
 
     async fn write_records(
         &self,
-        writer: WriteHalf<PeerStream>,
+        mut writer: WriteHalf<PeerStream>,
         handle: &SessionHandle<'_>,
     ) -> io::Result<Infallible> {
-        let mut writer = create_writer(writer);
+        let (mut parts, mut unwritten_bytes) = (VecDeque::new(), 0);
         let take_record = |driver: &mut SessionDriver| {
             let record = driver.session.poll_record()?;
             Some((record, driver.session.take_resent_bytes()))
@@ -168,10 +176,17 @@ impl<H: FrameHandler> Link<H> {
                         (self.transport.get_uplink(), self.channel.get_traffic_class(true));
                     uplink.wait_for_turn(TurnRequest::new(class, resent_bytes)).await;
                 }
-                write_frame(&mut writer, &record.encode()).await?;
+                let record_parts = record.encode_parts();
+                let record_bytes = record_parts.iter().map(|part| part.len()).sum();
+                parts.push_back(encode_length(record_bytes));
+                parts.extend(record_parts);
+                unwritten_bytes += record_bytes;
                 next_record = handle.update_driver(take_record);
+                if next_record.is_none() || unwritten_bytes >= WRITE_BUFFER_BYTES {
+                    write_parts(&mut writer, &mut parts).await?;
+                    unwritten_bytes = 0;
+                }
             }
-            writer.flush().await?;
         }
     }
 }
@@ -184,7 +199,7 @@ async fn read_records(
     loop {
         let result = poll_fn(|context| reader.poll_frames(context, &mut records)).await;
         for record in records.drain(..) {
-            handle.update_driver(|driver| driver.handle_record(&record))?;
+            handle.update_driver(|driver| driver.handle_record(record))?;
         }
         if result.as_ref().is_ok_and(|&read_bytes| read_bytes < READ_BUDGET_BYTES) {
             continue;

@@ -184,7 +184,7 @@ pub fn encode_frame(frame: &[u8]) -> Vec<u8> {
 pub fn encode_chunks(frames: &[&[u8]]) -> Vec<u8> {
     let stream: Vec<_> = frames.iter().flat_map(|frame| encode_frame(frame)).collect();
     let chunks = (0..).zip(stream.chunks(MAX_CHUNK_BYTES).map(Bytes::copy_from_slice));
-    let records = chunks.map(|(sequence, bytes)| Record::Chunk { sequence, bytes });
+    let records = chunks.map(|(sequence, bytes)| Record::Chunk { sequence, bytes: bytes.into() });
     records.flat_map(|record| encode_frame(&record.encode())).collect()
 }
 

@@ -119,7 +119,7 @@ impl SessionDriver {
     }
 
     /// Handles a record from the TCP connection.
-    pub fn handle_record(&mut self, record: &[u8]) -> io::Result<()> {
+    pub fn handle_record(&mut self, record: Bytes) -> io::Result<()> {
         self.span.in_scope(|| self.session.handle_record(record))?;
         self.publish_path(self.session.is_using_datagrams());
         Ok(())
@@ -245,8 +245,8 @@ impl SessionDriver {
             read_bytes += bytes.len();
             let result = match is_early {
                 true => FrameDecoder::new(self.channel.get_max_frame_bytes())
-                    .decode_chunk(bytes, &mut frames),
-                false => self.decoder.decode_chunk(bytes, &mut frames),
+                    .decode_chunk(&bytes, &mut frames),
+                false => self.decoder.decode_chunk(&bytes, &mut frames),
             };
             // A link in standby discards its frames.
             if let Some(sender) = self.sender.filter(|_| !frames.is_empty()) {
