@@ -60,6 +60,9 @@ class Endpoint:
         self.port = port
         self.tls_context: ssl.SSLContext | None = None
 
+    def get_url(self) -> str:
+        return f"http://127.0.0.1:{self.port}"
+
     @contextmanager
     def open_call(
         self, path: str, body: Any = None, method: str = "GET", **headers: str | bytes

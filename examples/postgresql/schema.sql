@@ -1,0 +1,40 @@
+-- The application inserts kind, trade_id and payload, in the transaction of its own change.
+CREATE TABLE outbox (
+    id bigint PRIMARY KEY,
+    -- Unlike id, it is not used again after a restore of the database.
+    request_id uuid NOT NULL DEFAULT gen_random_uuid(),
+    predecessor_id uuid,
+    kind text NOT NULL,
+    trade_id text NOT NULL,
+    payload text NOT NULL,
+    -- The relay sets either these two, or error.
+    position bigint,
+    certificate json,
+    error text
+);
+CREATE SEQUENCE outbox_ids OWNED BY outbox.id;
+CREATE INDEX ON outbox (id) WHERE position IS NULL;
+CREATE INDEX ON outbox (trade_id) WHERE error IS NOT NULL;
+
+-- The last row of each trade.
+CREATE TABLE outbox_trades (trade_id text PRIMARY KEY, request_id uuid NOT NULL, predecessor_id uuid);
+
+-- The upsert locks the trade until the commit, so its rows become visible in the order of their ids.
+CREATE FUNCTION link_outbox_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO outbox_trades AS trade VALUES (NEW.trade_id, NEW.request_id)
+        ON CONFLICT (trade_id) DO UPDATE SET request_id = NEW.request_id, predecessor_id = trade.request_id
+        RETURNING predecessor_id INTO NEW.predecessor_id;
+    NEW.id := nextval('outbox_ids');
+    RETURN NEW;
+END $$;
+CREATE TRIGGER link_outbox_row BEFORE INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION link_outbox_row();
+
+CREATE TABLE mirror (
+    position bigint PRIMARY KEY,
+    recorded_at timestamptz NOT NULL,
+    request_id uuid NOT NULL,
+    kind text NOT NULL,
+    trade_id text NOT NULL,
+    payload bytea NOT NULL
+);
