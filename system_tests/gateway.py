@@ -13,6 +13,7 @@ from typing import Any
 import jsonschema
 import yaml
 
+from system_tests.consortium import find_port_prefix
 from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet
 
 OPENAPI = yaml.safe_load((REPOSITORY / "docs/gateway-openapi.yaml").read_text())
@@ -21,8 +22,8 @@ READ_ONLY_TOKEN = "read-only-0123456789"
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    """It is no ephemeral port, which an outgoing connection could take during a restart."""
+    return 10 * find_port_prefix()
 
 
 def is_listening(port: int) -> bool:
@@ -108,7 +109,7 @@ class Endpoint:
 
 class Gateway(Endpoint):
     def __init__(self, devnet: Devnet, *options: str) -> None:
-        super().__init__(0)
+        super().__init__(find_free_port())
         self.devnet, self.options = devnet, options
         token_path = devnet.working_directory / "gateway-tokens"
         token_path.touch(0o600)
@@ -124,7 +125,6 @@ class Gateway(Endpoint):
             assert self.process.wait(TIMEOUT_S) == 0
 
     def start_process(self) -> None:
-        """A restart keeps the port."""
         options = [f"--listen-address=127.0.0.1:{self.port}", "--token-file=gateway-tokens"]
         self.process = subprocess.Popen(
             [EXECUTABLE, "gateway", *options, *self.options],
@@ -133,7 +133,7 @@ class Gateway(Endpoint):
             stdout=subprocess.PIPE,
         )
         assert self.process.stdout
-        self.port = int(self.process.stdout.readline().split(b":")[-1])
+        assert self.process.stdout.readline().endswith(f":{self.port}\n".encode())
 
     def kill_process(self) -> None:
         with self.process:

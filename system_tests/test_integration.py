@@ -1,6 +1,5 @@
 """The examples of docs/integration.md, with PostgreSQL. KIRAVALE_OUTBOX_ROWS sets the scale."""
 
-import base64
 import json
 import os
 import subprocess
@@ -17,6 +16,7 @@ from system_tests.test_key_rotation import rotate_key
 
 EXAMPLES = REPOSITORY / "examples/postgresql"
 DRIVER_PATH = "/usr/share/java/postgresql.jar"
+RECORD_KINDS = ["letter_of_credit", "shipment_handoff", "payment_release"]
 ROW_COUNT = int(os.getenv("KIRAVALE_OUTBOX_ROWS", "10000"))
 #: Each has a tenth of the rows and, except the last, one fault.
 STAGE_COUNT = 10
@@ -58,8 +58,8 @@ def insert_rows(database: Database, start: int, end: int) -> None:
     """Half of the rows belong to 20 busy trades. A payload starts with its row's index."""
     database.run_query(f"""
         INSERT INTO outbox (kind, trade_id, payload)
-        SELECT (ARRAY['letter_of_credit', 'shipment_handoff', 'payment_release'])[1 + index % 3],
-            'LC-' || abs(hashint4(index)) % CASE index % 2 WHEN 0 THEN 20 ELSE 5000 END,
+        SELECT (ARRAY{RECORD_KINDS})[1 + index % 3],
+            'outbox-' || abs(hashint4(index)) % CASE index % 2 WHEN 0 THEN 20 ELSE 5000 END,
             index || E' "Zürich"\\r\\n' || repeat(md5(index::text), index % 20)
         FROM generate_series({start}, {end - 1}) AS index""")
 
@@ -68,13 +68,13 @@ def check_ledger(devnet: Devnet, database: Database) -> None:
     """Compares both tables with an export, which passes through no gateway."""
     exported_rows, last_indexes = [], dict[str, int]()
     for entry in map(json.loads, devnet.run_command("kiravale", "export").splitlines()):
-        envelope = entry["request"]["envelope"]
-        if (trade_id := envelope["trade_id"]).startswith("LC-"):
-            payload = base64.b64decode(entry["request"]["payload_base64"])
-            index = int(payload.split()[0])
+        if (trade_id := entry["trade_id"]).startswith("outbox-"):
+            index = int(entry["payload"].split()[0])
             assert index > last_indexes.get(trade_id, -1), entry
             last_indexes[trade_id] = index
-            fields = [entry["position"], envelope["request_id"], envelope["kind"], trade_id]
+        if entry["member"] == "member-0" and entry["kind"] in RECORD_KINDS:
+            payload = entry["payload"].encode()
+            fields = [entry["position"], entry["request_id"], entry["kind"], trade_id]
             exported_rows.append("|".join(map(str, [*fields, f"\\x{payload.hex()}"])))
     assert len(exported_rows) == ROW_COUNT
     for source in ["convert_to(payload, 'UTF8') FROM outbox", "payload FROM mirror"]:
@@ -125,6 +125,10 @@ def test_rows_are_recorded_once_and_in_order_despite_kills_and_key_rotations(
     devnet, jdbc_url = new_devnet, f"jdbc:{database.url}"
     install_examples(devnet, database)
 
+    # `rotate_key` submits records, which must be another member's.
+    first_key_option = f"--key={devnet.environment['KIRAVALE_KEY']}"
+    devnet.environment["KIRAVALE_KEY"] = str(devnet.path / "keys/client-2.key")
+
     def wait_for_rows(source: str, min_count: int) -> None:
         wait_until(lambda: database.count_rows(f"{source} WHERE position >= 0") >= min_count)
 
@@ -132,7 +136,7 @@ def test_rows_are_recorded_once_and_in_order_despite_kills_and_key_rotations(
         key_path = stack.enter_context(devnet.register_temporary_client())
         # Each must learn of the rotations by itself.
         gateways = [
-            stack.enter_context(Gateway(devnet, "--validator-sets=first.json")),
+            stack.enter_context(Gateway(devnet, "--validator-sets=first.json", first_key_option)),
             stack.enter_context(Gateway(devnet, "--validator-sets=second.json", "--key", key_path)),
         ]
         urls = [gateway.get_url() for gateway in gateways]

@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use kiravale_client::Signer;
-use kiravale_client::record_file::{parse_kind, parse_trade_id};
+use kiravale_client::record_file::{parse_after, parse_kind, parse_trade_id};
 use kiravale_keys::PrivateKey;
 use kiravale_types::stream::StreamUpdate;
 use kiravale_types::{
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// A UUID that is unique for the member [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
+    /// The request id of a record of the same member that must precede this one
+    #[arg(long, value_name = "UUID", value_parser = parse_after)]
+    after: Option<RequestId>,
     /// How long the request can be recorded
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     #[arg(value_parser = clap::value_parser!(u64).range(30..=86_400))]
@@ -52,11 +55,12 @@ pub fn print_signed_request(arguments: &Arguments) -> Result<()> {
     let content = RequestContent {
         request_id: arguments.request_id.unwrap_or_else(RequestId::generate),
         expires_at: Timestamp::read_system_clock().saturating_add(lifetime),
-        after: None,
+        after: arguments.after,
         kind: arguments.kind,
         trade_id: arguments.trade_id.clone(),
         payload: payload.into(),
     };
+    ensure!(content.after != Some(content.request_id), "invalid `after`: it equals request_id");
     let updates = arguments.updates.build_updates()?;
     print_json(&sign_request(&consortium.get_committee(), &key, &content, &updates)?)
 }

@@ -8,18 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Buf;
-use futures::{Stream, StreamExt, TryFutureExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use kiravale_flow::INITIAL_CREDIT_BYTES;
 use kiravale_network::handshake_limiter::{HandshakeLimiter, HandshakePermit};
 use kiravale_network::uplink::{PacedStream, TrafficClass};
 use kiravale_network::{socket, tls};
+use kiravale_proto::AUTHORIZATION_HEADER;
 use kiravale_proto::v1::ledger_server::Ledger;
-use kiravale_proto::{AUTHORIZATION_HEADER, STREAM_WINDOW_BYTES};
 use kiravale_types::{PublicKey, Role};
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
@@ -40,7 +39,8 @@ use super::grpc::{build_retry_status, negotiates_credit};
 use super::http2::serve_http2;
 use super::limits::{Connection, ConnectionTable, LimitError};
 use super::movable_stream::MovableStream;
-use super::routing::Services;
+use super::receive_window::{WindowPolicy, watch_window};
+use super::routing::{Services, is_grpc_call};
 use super::threads::{ConnectionExecutor, ConnectionThreads};
 use crate::common::membership::OwnMembership;
 use crate::storage::data_directory::find_own_descriptor;
@@ -63,8 +63,7 @@ struct CallServer<L> {
     authenticator: Authenticator,
     /// The first valid token refunds it.
     permit: Mutex<Option<HandshakePermit>>,
-    /// See [`watch_window`].
-    exemption: watch::Sender<bool>,
+    window_policy: watch::Sender<WindowPolicy>,
 }
 
 /// Serves `service`, the standard gRPC services and HTTP/JSON.
@@ -150,7 +149,9 @@ async fn wait_for_key_retirement(handlers: &Handlers, server_key: PublicKey) {
 /// Yields the connections of `listener`, and never ends.
 #[cfg(test)]
 pub(super) fn accept_streams(listener: TcpListener) -> impl Stream<Item = TcpStream> {
-    stream::unfold(listener, async |listener| Some((accept_stream(&listener).await, listener)))
+    futures::stream::unfold(listener, async |listener| {
+        Some((accept_stream(&listener).await, listener))
+    })
 }
 
 /// Waits for the next connection, however often `accept` fails.
@@ -189,9 +190,9 @@ async fn serve_connection(
     authenticator: Authenticator,
     executor: ConnectionExecutor,
 ) {
-    let (exemption, is_exempt) = watch::channel(false);
+    let (window_policy, policy_changes) = watch::channel(WindowPolicy::Monotonic);
     let permit = Mutex::new(Some(permit));
-    let server = Arc::new(CallServer { services, authenticator, permit, exemption });
+    let server = Arc::new(CallServer { services, authenticator, permit, window_policy });
     let uplink = handlers.context.transport.as_ref().map(|it| it.get_uplink().clone());
     let is_http2 = stream.get_ref().1.alpn_protocol() == Some(tls::HTTP2_PROTOCOL);
     let get_class = || match connection.get_role() {
@@ -202,7 +203,7 @@ async fn serve_connection(
     let stream = PacedStream::new(stream, uplink, get_class);
     let stream = InspectReader::new(stream, |bytes: &[u8]| connection.record_input(bytes.len()));
     let result: Result<(), axum::BoxError> = if is_http2 {
-        let windows = watch_window(handlers.uploads.watch_throttling(), is_exempt);
+        let windows = watch_window(handlers.uploads.watch_throttling(), policy_changes);
         let start_call =
             |request, cancellation| server.clone().serve_call(request, Some(cancellation));
         serve_http2(stream, executor, windows, start_call).err_into().await
@@ -239,35 +240,14 @@ impl<L: Ledger> CallServer<L> {
                 permit.refund_address();
             }
             if negotiates_credit(request.headers()) || matches!(caller.role, Role::Validator(_)) {
-                self.exemption.send_if_modified(|it| !std::mem::replace(it, true));
+                WindowPolicy::Exempt.raise_policy(&self.window_policy);
+            } else if is_grpc_call(&request) {
+                WindowPolicy::Revocable.raise_policy(&self.window_policy);
             }
         }
         let response = self.services.route_call(caller, call.clone(), request).await?;
         Ok(response.map(|body| call.wrap_response(body)))
     }
-}
-
-/// Yields the receive window of a connection's streams, at once and after each change. Throttling
-/// spares a connection that `is_exempt`, because credit limits it or a validator owns it.
-fn watch_window(
-    is_throttled: watch::Receiver<bool>,
-    is_exempt: watch::Receiver<bool>,
-) -> impl Stream<Item = u32> {
-    let state = (is_throttled, is_exempt, 0);
-    stream::unfold(state, |(mut is_throttled, mut is_exempt, last_bytes)| async move {
-        loop {
-            let is_small = *is_throttled.borrow_and_update() & !*is_exempt.borrow_and_update();
-            let byte_count =
-                if is_small { INITIAL_CREDIT_BYTES as u32 } else { STREAM_WINDOW_BYTES };
-            if byte_count != last_bytes {
-                return Some((byte_count, (is_throttled, is_exempt, byte_count)));
-            }
-            tokio::select! {
-                change = is_throttled.changed() => change.ok()?,
-                change = is_exempt.changed() => change.ok()?,
-            }
-        }
-    })
 }
 
 impl From<AuthenticationError> for Status {

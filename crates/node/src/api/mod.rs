@@ -22,6 +22,7 @@ mod movable_stream;
 mod pending;
 mod readiness;
 mod reads;
+mod receive_window;
 mod routing;
 mod session;
 #[cfg(test)]

@@ -137,7 +137,7 @@ fn is_uncredited_submission(request: &Request<Body>) -> bool {
     }
 }
 
-fn is_grpc_call(request: &Request<Body>) -> bool {
+pub(super) fn is_grpc_call(request: &Request<Body>) -> bool {
     let content_type = request.headers().get(CONTENT_TYPE);
     content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use kiravale_client::record_file::{ImportId, parse_kind, parse_trade_id};
+use kiravale_client::record_file::{ImportId, parse_after, parse_kind, parse_trade_id};
 use kiravale_client::{Error, Record};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::text_file::read_to_limit;
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// with the same id again returns the original position [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
+    /// The request id of a record of the same member that must precede this one
+    #[arg(long, value_name = "UUID", value_parser = parse_after)]
+    after: Option<RequestId>,
     #[command(flatten)]
     updates: UpdateArguments,
     /// With --file, write each row's line, request id and position to this new JSON Lines file
@@ -61,9 +64,9 @@ struct PayloadArguments {
     payload_file: Option<PathBuf>,
     /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
     /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given.
-    /// stream, expected_version and writers are optional
+    /// after, stream, expected_version and writers are optional
     #[arg(long, value_name = "FILE", conflicts_with_all = [
-        "kind", "trade_id", "request_id", "certificate_output", "payload_output", "stream"
+        "kind", "trade_id", "request_id", "after", "certificate_output", "payload_output", "stream"
     ])]
     file: Option<PathBuf>,
 }
@@ -82,6 +85,7 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     let PayloadArguments { payload, payload_file, .. } = &arguments.payload;
     let payload = read_payload(payload.as_deref(), payload_file.as_deref())?;
     let record = Record {
+        after: arguments.after,
         streams: arguments.updates.build_updates()?,
         ..Record::new(kind, trade_id, payload)
     };

@@ -176,7 +176,7 @@ impl Ledger for GrpcService {
             encoder.filter = filter.try_into().map_err(build_argument_status)?;
         }
         let start = call.get_ref().start_position.map(Position);
-        let ranges = self.0.clone().follow_ledger(read, start, encoder.filter.clone());
+        let ranges = self.0.clone().follow_ledger(read, start, encoder.filter.clone(), None);
         let ranges = ranges.err_into().map_ok(move |range| encoder.encode_range(&range));
         Ok(Response::new(attach_set_changes(&self.0, accepts_set_changes(&call), ranges, |it| {
             &mut it.set_changes

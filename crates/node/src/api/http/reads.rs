@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
@@ -32,6 +33,8 @@ use super::{HandlersState, HttpError};
 use crate::api::Handlers;
 use crate::api::reads::{ReadCall, ReadError, ReadResponse, TimelineQuery};
 
+/// Well below the 30 to 60 s of silence after which common proxies close a connection.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 const RECENT_HEAD_HEADER: &str = "kiravale-recent-head";
 /// The body of a look-up is a certificate file, which has no field for the signature.
 const RECEIPT_SIGNATURE_HEADER: &str = "kiravale-receipt-signature";
@@ -263,8 +266,13 @@ pub(super) async fn follow_ledger(
     let membership = handlers.context.membership.clone();
     let set_number = membership.borrow().committee.get_number();
     // Only the header names the validator set, so no line may need a later one.
-    let state =
-        (handlers.clone().follow_ledger(call, start_position, filter.clone()).boxed(), membership);
+    let ranges = handlers.clone().follow_ledger(
+        call,
+        start_position,
+        filter.clone(),
+        Some(HEARTBEAT_INTERVAL),
+    );
+    let state = (ranges.boxed(), membership);
     let ranges = stream::try_unfold(state, move |(mut ranges, membership)| async move {
         let range = ranges.try_next().await?;
         if membership.borrow().committee.get_number() != set_number {
@@ -280,7 +288,9 @@ pub(super) async fn follow_ledger(
             Err(error) => encode_line(json!({ "error": error.to_string() })).await,
         })
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+    // Without the second, nginx holds lines until its buffer is full.
+    let headers = [("content-type", "application/x-ndjson"), ("x-accel-buffering", "no")];
+    Ok((headers, Body::from_stream(lines)).into_response())
 }
 
 pub(super) async fn get_latest_head(

@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
+use futures::future::OptionFuture;
 use kiravale_consensus::Phase;
 use kiravale_ledger::{LedgerReader, TradeIndex};
 use kiravale_proto::{MAX_LOOKUP_ID_COUNT, PayloadFilter};
@@ -268,11 +269,13 @@ impl Handlers {
 
     /// Yields the head whenever it advances and, with `start`, every entry from there. A range is
     /// read only when the consumer asks for it, so nothing is queued for a slow one.
+    /// After `heartbeat_interval` without a new head, it repeats the last one.
     pub(super) fn follow_ledger(
         self: Arc<Self>,
         call: ReadCall,
         start: Option<Position>,
         filter: PayloadFilter,
+        heartbeat_interval: Option<Duration>,
     ) -> impl Stream<Item = Result<ReadResponse, ReadError>> {
         let max_count = if start.is_some() { u64::MAX } else { 0 };
         let state = (self.head_changes.subscribe(), self, filter, start.unwrap_or_default(), true);
@@ -282,6 +285,7 @@ impl Handlers {
                 sleep(FOLLOW_INTERVAL).await;
                 tokio::select! {
                     _ = head_changes.changed() => {}
+                    Some(()) = OptionFuture::from(heartbeat_interval.map(sleep)) => {}
                     () = sleep_until(call.caller.deadline.into()) => return Ok(None),
                     error = handlers.wait_for_lease_expiry(call.caller) => return Err(error),
                 }
