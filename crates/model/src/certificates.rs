@@ -6,8 +6,9 @@ use kiravale_kernel::Verified;
 use kiravale_types::{Digest, Epoch, Vote, VoteCertificate, VoteKind};
 use rustc_hash::FxHashMap;
 
-use crate::HONEST_COUNT;
+use crate::set_change::can_retired_key_vote;
 use crate::tree::{BlockIndex, ROOT, Tree};
+use crate::{HONEST_COUNT, Mutation};
 
 /// A state of the search: the certificates that exist.
 pub type State = BTreeSet<Certificate>;
@@ -35,6 +36,27 @@ pub enum Certificate {
 /// The signed form of each certificate that was used.
 #[derive(Default)]
 pub struct SignedCertificates(FxHashMap<Certificate, Verified<VoteCertificate>>);
+
+impl Statement {
+    fn to_vote(self, tree: &Tree) -> Vote {
+        let (Self { kind, round, .. }, state) = (self, &tree.nodes[self.block].state);
+        match kind {
+            VoteKind::Nullify => {
+                Vote { kind, epoch: tree.get_bft_epoch(), round, digest: Digest::ZERO }
+            }
+            _ => Vote { kind, epoch: state.header.epoch, round, digest: state.head },
+        }
+    }
+
+    /// Returns whether a retired key lets one honest vote complete a quorum for this statement.
+    pub fn counts_retired_key(self, tree: &Tree, mutation: Option<Mutation>) -> bool {
+        let vote = self.to_vote(tree);
+        tree.bounds.rotates_key
+            && vote.epoch > tree.get_bft_epoch()
+            && (mutation == Some(Mutation::CountedRetiredKey)
+                || can_retired_key_vote(&tree.consortium, tree.get_consortium(vote.epoch), vote))
+    }
+}
 
 impl Certificate {
     pub fn get_statement(self) -> Option<Statement> {
@@ -86,20 +108,15 @@ impl SignedCertificates {
                 round: 200,
                 digest: Digest::ZERO,
             },
-            Certificate::Quorum(Statement { kind: kind @ VoteKind::Nullify, round, .. }) => {
-                Vote { kind, epoch: tree.get_bft_epoch(), round, digest: Digest::ZERO }
-            }
-            Certificate::Quorum(Statement { kind, round, block })
-            | Certificate::Unanimous(Statement { kind, round, block }) => {
-                let state = &tree.nodes[block].state;
-                Vote { kind, epoch: state.header.epoch, round, digest: state.head }
+            Certificate::Quorum(statement) | Certificate::Unanimous(statement) => {
+                statement.to_vote(tree)
             }
         };
         let signed = self.0.entry(certificate).or_insert_with(|| {
             let is_unanimous = matches!(certificate, Certificate::Unanimous(_));
-            let votes =
-                tree.consortium.sign_by_many(vote, HONEST_COUNT + usize::from(is_unanimous));
-            Verified::verify_certificate(&tree.consortium.committee, votes.into())
+            let consortium = tree.get_consortium(vote.epoch);
+            let votes = consortium.sign_by_many(vote, HONEST_COUNT + usize::from(is_unanimous));
+            Verified::verify_certificate(&consortium.committee, votes.into())
                 .expect("a quorum signed `vote`")
         });
         Some(signed.clone())

@@ -17,6 +17,7 @@
 //!
 //! A second abort is searched from one fixed execution of the first ([`Bounds::follows_abort`]).
 //! A set change keeps every key, so that each old signature still verifies ([`Bounds::changes_set`]).
+//! Or it rotates the Byzantine validator's key, and both keys vote ([`Bounds::rotates_key`]).
 //! Retired keys can certify any seal, so the set that each proposed seal opens always exists.
 //! Liveness, the rejoin in BFT mode (D4) and reconstruction (D6) are not modeled.
 
@@ -60,6 +61,9 @@ pub struct Bounds {
     /// Makes the seal change the validator set (G4). The third epoch is the new set's first view.
     #[arg(long, conflicts_with = "follows_abort")]
     pub changes_set: bool,
+    /// Makes that change rotate the key of the Byzantine validator, which then votes with both keys.
+    #[arg(long, requires = "changes_set")]
+    pub rotates_key: bool,
 }
 
 /// A planted bug outside the kernel. `tools/mutants.toml` plants those inside it.
@@ -81,6 +85,8 @@ pub enum Mutation {
     ForgottenRejoinBlock,
     /// G4: a restart returns to the old set, because the seal was not synced.
     UnsyncedSeal,
+    /// G5: the vote of a retired key counts in the new set.
+    CountedRetiredKey,
 }
 
 /// An invariant of the protocol.

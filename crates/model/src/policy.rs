@@ -196,8 +196,8 @@ impl<'a> Policy<'a> {
                     .insert_finalization(voter.to_mut(), &self.get_signed(certificate)?);
             }
             Call::EnterNextSet(seal) => {
-                let key = self.tree.consortium.validator_keys[SIGNER.as_usize()].clone();
-                voter.to_mut().enter_next_set(nodes[seal].next_set.clone()?, (SIGNER, key.into()));
+                let committee = nodes[seal].next_set.as_ref()?;
+                voter.to_mut().enter_next_set(committee.clone(), self.tree.find_signer(committee));
             }
             Call::Rejoin(certificate) => {
                 *voter = Cow::Owned(self.rejoin_voter(voter, certificate)?)
@@ -289,6 +289,7 @@ impl<'a> Policy<'a> {
             Some(
                 Mutation::LowUnanimousThreshold
                 | Mutation::ForgottenRejoinBlock
+                | Mutation::CountedRetiredKey
                 | Mutation::UnsyncedSeal,
             )
             | None => None,
@@ -330,16 +331,12 @@ impl<'a> Policy<'a> {
     fn sign_proposal(&mut self, proposal: Proposal) -> Verified<BftProposal> {
         let sign_fields = || {
             let Proposal { parent_view, view, head, has_block } = proposal;
-            let (node, consortium) = (&self.tree.nodes[head], &self.tree.consortium);
+            let epoch = self.tree.get_voting_epoch(head);
+            let (node, consortium) = (&self.tree.nodes[head], self.tree.get_consortium(epoch));
             let (head, block) = (node.state.head, has_block.then(|| node.block.clone()));
             let digest = BftProposal::compute_digest(parent_view, head, has_block, None);
-            let vote = Vote {
-                kind: VoteKind::Propose,
-                epoch: self.tree.get_voting_epoch(proposal.head),
-                round: view.0,
-                digest,
-            };
-            let vote = consortium.sign(vote, SIGNER);
+            let vote = Vote { kind: VoteKind::Propose, epoch, round: view.0, digest };
+            let vote = consortium.sign(vote, self.tree.find_signer(&consortium.committee).0);
             let signed = Arc::new(BftProposal { parent_view, head, block, vrf_proof: None, vote });
             Verified::verify_proposal(&consortium.committee, signed)
                 .expect("`vote` covers the fields")

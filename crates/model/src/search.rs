@@ -47,6 +47,8 @@ struct Analysis<'a, 'b> {
     state: &'a State,
     executions: Vec<&'a Execution>,
     byzantine_histories: BTreeSet<HistoryIndex>,
+    /// The result of [`Statement::counts_retired_key`] for each vote of `executions`.
+    counts_retired_key: &'a FxHashMap<Statement, bool>,
     /// The results of H2 for two honest histories and any third one.
     init_heads: FxHashMap<(HistoryIndex, HistoryIndex), BTreeSet<InitHead>>,
 }
@@ -75,9 +77,17 @@ pub fn check_model(
     );
     let mut committed_block_counts = vec![0; bounds.epoch_count.into()];
     let mut index = 0;
+    let mut counts_retired_key = FxHashMap::default();
     while let Some((state, path)) = states.get_index(index) {
         let (state, path) = (&state.clone(), path.clone());
         let executions = explorer.list_executions(policy, voter, state);
+        for &vote in
+            executions.iter().flat_map(|execution| &execution.votes).filter(|_| bounds.rotates_key)
+        {
+            counts_retired_key
+                .entry(vote)
+                .or_insert_with(|| vote.counts_retired_key(tree, mutation));
+        }
         let byzantine_histories =
             policy.handovers.list_byzantine_histories(tree, &mut policy.certificates, state);
         let mut analysis = Analysis {
@@ -85,6 +95,7 @@ pub fn check_model(
             state,
             executions,
             byzantine_histories,
+            counts_retired_key: &counts_retired_key,
             init_heads: FxHashMap::default(),
         };
         let (head, init_heads) = analysis.check_properties().map_err(|property| {
@@ -196,6 +207,7 @@ impl Analysis<'_, '_> {
             !is_threshold_low && target.contains(&Certificate::Unanimous(vote))
         });
         let all = build_mask(&|_| true);
+        let needs_one_vote = build_mask(&|vote| self.counts_retired_key.get(vote) == Some(&true));
         let contributions = self.executions.iter().map(|execution| {
             (
                 build_mask(&|vote| execution.votes.contains(vote)),
@@ -216,7 +228,8 @@ impl Analysis<'_, '_> {
         for (first, &(a, history_a)) in maximal.iter().enumerate() {
             for (second, &(b, history_b)) in maximal.iter().enumerate().skip(first) {
                 for &(c, history_c) in &maximal[second..] {
-                    if a & b | a & c | b & c == all && a & b & c & unanimous == unanimous {
+                    let certified = a & b | a & c | b & c | (a | b | c) & needs_one_vote;
+                    if certified == all && a & b & c & unanimous == unanimous {
                         assignments.push([history_a, history_b, history_c]);
                     }
                 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_kernel::{AbortHistory, TermLength, Voter};
+use kiravale_kernel::{AbortHistory, TermLength, ValidatorKey, Voter};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
@@ -11,14 +11,16 @@ use kiravale_types::{
     Timestamp, ValidatorIndex, View, VrfInput,
 };
 
-use crate::set_change::{approve_set_change, build_set_change, certify_set_change};
+use crate::set_change::{
+    approve_set_change, build_next_consortium, build_set_change, certify_set_change,
+};
 use crate::{Bounds, HONEST_COUNT};
 
 /// The first modeled epoch. Certificates of an earlier optimistic epoch exist.
 const FIRST_EPOCH: Epoch = Epoch(3);
-/// The kernel treats all validators alike, so each honest one runs with this index. It is also that
+/// The kernel treats all validators alike, so each honest one runs with this index in the first set. It is also that
 /// of the sequencer and of every proposer, which here sign every block.
-pub const SIGNER: ValidatorIndex = ValidatorIndex(0);
+pub const SIGNER: ValidatorIndex = ValidatorIndex(1);
 /// The seal that opened the first epoch.
 pub const ROOT: BlockIndex = 0;
 
@@ -28,6 +30,8 @@ pub type BlockIndex = usize;
 pub struct Tree {
     pub bounds: Bounds,
     pub consortium: TestConsortium,
+    /// The validators after the set change, which are the same for every seal.
+    pub next_consortium: Option<TestConsortium>,
     pub nodes: Vec<Node>,
     /// The number of blocks of the first epoch, the root included.
     pub first_epoch_block_count: usize,
@@ -65,7 +69,7 @@ impl Tree {
         let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
         let mut root = build_root(&consortium);
         if bounds.changes_set {
-            approve_set_change(&consortium, Arc::make_mut(&mut root.state));
+            approve_set_change(&consortium, Arc::make_mut(&mut root.state), bounds.rotates_key);
         }
         Self::from_seal(bounds, consortium, &root)
     }
@@ -73,13 +77,28 @@ impl Tree {
     /// Returns the tree of the epochs that follow `seal`.
     pub fn from_seal(bounds: Bounds, consortium: TestConsortium, seal: &Node) -> Self {
         let nodes = vec![Node { path: vec![ROOT], previous_sibling: None, ..seal.clone() }];
-        let mut tree = Self { bounds, consortium, nodes, first_epoch_block_count: 0 };
+        let mut tree =
+            Self { bounds, consortium, next_consortium: None, nodes, first_epoch_block_count: 0 };
         tree.add_optimistic_blocks(ROOT, tree.get_first_epoch(), bounds.depth);
         tree.first_epoch_block_count = tree.nodes.len();
         if bounds.epoch_count > 1 {
             (0..tree.first_epoch_block_count).for_each(|parent| tree.add_handovers(parent));
         }
+        let next_set = tree.nodes.iter().find_map(|node| node.next_set.clone());
+        tree.next_consortium = next_set.map(|it| build_next_consortium(&tree.consortium, it));
         tree
+    }
+
+    /// Returns the validators of `epoch`.
+    pub fn get_consortium(&self, epoch: Epoch) -> &TestConsortium {
+        let next_consortium = self.next_consortium.as_ref();
+        next_consortium.filter(|_| epoch > self.get_bft_epoch()).unwrap_or(&self.consortium)
+    }
+
+    /// Returns the index of [`SIGNER`] in `committee`, and its key.
+    pub fn find_signer(&self, committee: &Committee) -> (ValidatorIndex, ValidatorKey) {
+        let key = self.consortium.validator_keys[SIGNER.as_usize()].clone();
+        (committee.find_validator(&key.get_public_key()).expect("it is in every set"), key.into())
     }
 
     pub fn get_first_epoch(&self) -> Epoch {
@@ -112,11 +131,11 @@ impl Tree {
 
     /// Returns an enabled voter whose ledger ends at `seal`.
     pub fn create_voter_at(&self, seal: BlockIndex) -> Voter {
-        let (key, node) =
-            (self.consortium.validator_keys[SIGNER.as_usize()].clone(), &self.nodes[seal]);
+        let node = &self.nodes[seal];
+        let committee = node.next_set.as_ref().unwrap_or(&self.consortium.committee);
         let mut voter = Voter::new(
-            node.next_set.as_ref().unwrap_or(&self.consortium.committee).clone(),
-            (SIGNER, key.into()),
+            committee.clone(),
+            self.find_signer(committee),
             TermLength::new(self.bounds.term_length.into()),
             node.compute_parent_state(),
         );

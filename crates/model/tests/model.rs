@@ -12,12 +12,14 @@ const OPTIMISTIC: Bounds = Bounds {
     follows_abort: false,
     loses_state: false,
     changes_set: false,
+    rotates_key: false,
 };
 const BFT: Bounds = Bounds { epoch_count: 2, depth: 0, view_count: 2, ..OPTIMISTIC };
 const SECOND_ABORT: Bounds = Bounds { follows_abort: true, ..OPTIMISTIC };
 const REJOIN: Bounds = Bounds { loses_state: true, ..OPTIMISTIC };
 
 const SET_CHANGE: Bounds = Bounds { epoch_count: 3, changes_set: true, ..BFT };
+const ROTATION: Bounds = Bounds { rotates_key: true, ..SET_CHANGE };
 
 /// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
@@ -122,6 +124,11 @@ fn holds_with_a_pipelined_view_after_a_set_change() {
     assert_no_violation(bounds, &[0, 3, 1]);
 }
 
+#[test]
+fn holds_across_a_rotation_whose_retired_key_still_votes() {
+    assert_no_violation(ROTATION, &[0, 2, 1]);
+}
+
 /// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
     ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
@@ -140,6 +147,7 @@ define_mutation_tests! {
     detects_forgotten_accept_vote_in_a_second_abort: (ForgottenAcceptVote, SECOND_ABORT) => AbortOrder,
     detects_forgotten_rejoin_block: (ForgottenRejoinBlock, REJOIN) => AbortOrder,
     detects_unsynced_seal: (UnsyncedSeal, SET_CHANGE) => CommitOrder,
+    detects_counted_retired_key: (CountedRetiredKey, ROTATION) => CommitOrder,
     detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
     detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
     detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,
