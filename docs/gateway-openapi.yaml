@@ -5,7 +5,7 @@ info:
   license: { name: Apache-2.0, identifier: Apache-2.0 }
   description: |
     `kiravale gateway` signs records with its member's key, and verifies all that it returns.
-    `docs/gateway.md` is its manual. After any status from 429 up, or none, repeat the call unchanged.
+    `docs/gateway.md` is its manual. After status 408, 429, 503 or 504, or none, repeat the call unchanged.
 servers:
   - url: http://127.0.0.1:8080
 security:

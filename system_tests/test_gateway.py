@@ -23,6 +23,7 @@ from system_tests.examples import read_examples
 from system_tests.gateway import (
     OPENAPI,
     READ_ONLY_TOKEN,
+    TOKEN,
     Gateway,
     find_free_port,
     is_listening,
@@ -239,6 +240,43 @@ def test_bad_input_gets_an_error_that_names_its_cause(gateway: Gateway) -> None:
         assert (status, cause in error["message"]) == (expected_status, True), error
     gateway.submit_record("bad", streams=[{"name": "a"}])
     assert gateway.get_usage("pending_bytes") == 0
+
+
+def test_a_truncated_upload_is_not_reported_as_an_invalid_record(gateway: Gateway) -> None:
+    headers = f"authorization: Bearer {TOKEN}\r\nidempotency-key: cut\r\ncontent-length: 99"
+    with socket.create_connection(("127.0.0.1", gateway.port), TIMEOUT_S) as connection:
+        connection.sendall(f"POST /v1/records HTTP/1.1\r\n{headers}\r\n\r\n{{".encode())
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(12) == b"HTTP/1.1 408"
+
+
+def test_a_burst_of_small_frames_does_not_close_an_http2_connection(gateway: Gateway) -> None:
+    data_type, headers_type, settings_type, goaway_type = 0, 1, 4, 7
+    end_stream, end_headers, status_200 = 1, 4, 0x88
+
+    def encode_frame(frame_type: int, flags: int, stream_id: int, content: bytes) -> bytes:
+        return struct.pack(">IBBI", len(content), frame_type, flags, stream_id)[1:] + content
+
+    frames = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", encode_frame(settings_type, 0, 0, b"")]
+    stream_ids, body = range(1, 2 * 16_384, 2), json.dumps(RECORD | {"trade_id": "burst"}).encode()
+    for stream_id in stream_ids:
+        fields = {":method": "POST", ":scheme": "http", ":authority": "a", ":path": "/v1/records"}
+        fields |= {"authorization": f"Bearer {TOKEN}", "idempotency-key": f"burst {stream_id}"}
+        block = "".join(f"\0{len(name):c}{name}{len(it):c}{it}" for name, it in fields.items())
+        frames.append(encode_frame(headers_type, end_headers, stream_id, block.encode()))
+    frames += [encode_frame(data_type, 0, it, body[:1]) for it in stream_ids]
+    frames += [encode_frame(data_type, end_stream, it, body[1:]) for it in stream_ids]
+    with socket.create_connection(("127.0.0.1", gateway.port), TIMEOUT_S) as connection:
+        connection.sendall(b"".join(frames))
+        reader, response_count = connection.makefile("rb"), 0
+        while response_count < len(stream_ids):
+            header = reader.read(9)
+            content = reader.read(int.from_bytes(header[:3]))
+            assert header[3] != goaway_type, content
+            if header[3] == headers_type:
+                assert content[0] == status_200
+                response_count += 1
+        reader.close()
 
 
 def test_a_connection_without_a_token_is_closed(gateway: Gateway) -> None:

@@ -40,13 +40,15 @@ struct Arguments {
     duration_s: u32,
     #[arg(long, default_value_t = 3)]
     run_count: u32,
+    #[arg(long, default_value_t = 8)]
+    http2_connection_count: u32,
 }
 
 enum Interface {
     Sdk(Client),
     /// The idle connections.
     Http1(Mutex<Vec<http1::SendRequest<Body>>>),
-    Http2(http2::SendRequest<Body>),
+    Http2(Vec<http2::SendRequest<Body>>),
 }
 
 struct Sender {
@@ -70,11 +72,15 @@ async fn main() -> Result<()> {
     let client = Client::new(Consortium::new(genesis), key, ClientConfig::default())?;
     let token = std::fs::read_to_string(directory.join("gateway-tokens"))?;
     for _ in 0..arguments.run_count {
-        let (calls, connection) =
-            http2::handshake(TokioExecutor::new(), connect_stream(address).await?).await?;
-        tokio::spawn(connection);
+        let mut connections = Vec::new();
+        for _ in 0..arguments.http2_connection_count {
+            let (calls, connection) =
+                http2::handshake(TokioExecutor::new(), connect_stream(address).await?).await?;
+            tokio::spawn(connection);
+            connections.push(calls);
+        }
         for (name, interface) in [
-            ("HTTP/2", Interface::Http2(calls)),
+            ("HTTP/2", Interface::Http2(connections)),
             ("HTTP/1.1", Interface::Http1(Mutex::default())),
             ("SDK", Interface::Sdk(client.clone())),
         ] {
@@ -135,8 +141,9 @@ impl Sender {
                 let record = Record::new(EntryKind::PaymentRelease, trade_id, payload);
                 return Ok(client.submit(record).await?.entry.position.0);
             }
-            Interface::Http2(calls) => {
-                calls.clone().send_request(build_request()?).await?.collect().await?
+            Interface::Http2(connections) => {
+                let mut calls = connections[rand::random_range(..connections.len())].clone();
+                calls.send_request(build_request()?).await?.collect().await?
             }
             Interface::Http1(pool) => {
                 let idle_connection = pool.lock().expect("no holder panics").pop();

@@ -39,6 +39,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_HEADER_BYTES: u32 = 64 << 10;
 const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+/// `h2` closes a connection whose unread small frames, at up to 255 bytes each, exceed half of this.
+const CONNECTION_WINDOW_BYTES: u32 = 2048 * MAX_STREAMS_PER_CONNECTION;
 
 /// A certificate chain and its private key.
 #[derive(Clone)]
@@ -167,6 +169,7 @@ fn configure_protocols() -> Builder<TokioExecutor> {
         .max_buf_size(MAX_HEADER_BYTES as usize);
     (builder.http2().timer(TokioTimer::new()))
         .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES);
     builder
 }

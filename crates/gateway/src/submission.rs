@@ -83,11 +83,9 @@ async fn admit_record(
     let request_id = parse_key_header(&parts.headers)
         .map_err(|cause| ApiError::new_invalid(format!("header Idempotency-Key: {cause}")))?;
     let record_permit = context.capacity.pending_records.acquire_permits(1)?;
-    let (json, byte_permits) =
-        timeout(UPLOAD_TIMEOUT, read_body(context, body)).await.map_err(|_| {
-            let message = format!("the body is incomplete after {UPLOAD_TIMEOUT:?}");
-            ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout", message)
-        })??;
+    let (json, byte_permits) = timeout(UPLOAD_TIMEOUT, read_body(context, body))
+        .await
+        .map_err(|_| build_upload_error(format!("timeout after {UPLOAD_TIMEOUT:?}")))??;
     let record = parse_keyed_record(request_id, &json).map_err(ApiError::new_invalid)?;
     Ok(AdmittedRecord { record, certificate_form, permits: [record_permit, byte_permits] })
 }
@@ -100,6 +98,15 @@ fn parse_key_header(headers: &HeaderMap) -> Result<RequestId, String> {
     parse_idempotency_key(str::from_utf8(value.as_bytes()).or(Err("expected UTF-8"))?)
 }
 
+/// It is no status 400, after which a caller would not repeat the record.
+fn build_upload_error(cause: impl std::fmt::Display) -> ApiError {
+    ApiError::new(
+        StatusCode::REQUEST_TIMEOUT,
+        "incomplete",
+        format!("the body is incomplete: {cause}"),
+    )
+}
+
 async fn read_body(
     context: &Context,
     body: &mut Body,
@@ -107,7 +114,7 @@ async fn read_body(
     let limit = &context.capacity.pending_bytes;
     let (mut bytes, mut permits) = (Vec::new(), limit.acquire_permits(0)?);
     while let Some(frame) = body.frame().await {
-        let Ok(data) = frame.map_err(ApiError::new_invalid)?.into_data() else { continue };
+        let Ok(data) = frame.map_err(build_upload_error)?.into_data() else { continue };
         if bytes.len() + data.len() > MAX_ROW_BYTES {
             let message = format!("the body exceeds {MAX_ROW_BYTES} bytes");
             return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message));

@@ -94,6 +94,16 @@ impl From<DecodeError> for std::io::Error {
     }
 }
 
+/// Unlike `hex::serialize`, which appends to a string digit by digit, it needs no allocation.
+pub(crate) fn serialize_hex<S: serde::Serializer, const LENGTH: usize>(
+    bytes: &[u8; LENGTH],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let mut digits = [[0; 2]; LENGTH];
+    hex::encode_to_slice(bytes, digits.as_flattened_mut()).expect("it has two digits per byte");
+    serializer.serialize_str(str::from_utf8(digits.as_flattened()).expect("digits are ASCII"))
+}
+
 /// Defines a fixed-size byte array that is hexadecimal in text and raw in the binary encoding.
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:expr) => {
@@ -102,7 +112,11 @@ macro_rules! define_byte_array {
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[derive(serde::Serialize, serde::Deserialize)]
         #[serde(transparent)]
-        pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+        pub struct $name(
+            #[serde(serialize_with = "crate::encoding::serialize_hex")]
+            #[serde(deserialize_with = "hex::deserialize")]
+            pub [u8; $length],
+        );
 
         impl std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
