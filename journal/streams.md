@@ -42,8 +42,7 @@ no later version than the pending one is not linked: two callers of one client t
 A model-made test found three ways around the link. An older record with the first update's id satisfied its successor (K590), so the second update
 now waits for the first. A file forgot a rejected row once that was no longer pending (K591). Python started coroutines in the event loop's order (K592).
 
-A part of K590 is open. In 11 of 600 pairs of Python calls on loopback, the second update applied, always with over 0.5 ms for the two calls: enough for the
-conflict to arrive first. The client cannot tell such a call from a new attempt. A pipeline object that the caller holds would.
+A failure that arrived before the next call was a fourth: [bug-k590-unread-failures.md](bug-k590-unread-failures.md).
 
 ## Measurements
 

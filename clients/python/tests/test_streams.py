@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import pickle
+from collections.abc import Awaitable
 from dataclasses import replace
 from typing import Any
 
@@ -11,10 +12,12 @@ import pytest
 from devnet import REPOSITORY, Devnet
 from kiravale import (
     AsyncClient,
+    ConflictError,
     Entry,
     EntryKind,
     Evidence,
     FormatError,
+    PredecessorFailedError,
     Record,
     StreamRejectedError,
     StreamUpdate,
@@ -111,3 +114,46 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
             return (await client.get_stream("calls")).version
 
     assert asyncio.run(submit_updates()) == 20
+
+
+@pytest.mark.parametrize("method", ["submit", "start_submission", "submit_many"])
+def test_an_update_behind_an_unread_failure_is_not_recorded(devnet: Devnet, method: str) -> None:
+    async def submit_updates() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            rival, first, second = (build_record(StreamUpdate(method, it)) for it in [0, 0, 1])
+            await client.submit(rival)
+            outcome: Awaitable[object]
+            if method == "start_submission":
+                outcome = await client.start_submission(first)
+            else:
+                outcome = (
+                    client.submit(first) if method == "submit" else client.submit_many([first])
+                )
+            # The rejection arrives meanwhile.
+            for _ in range(3):
+                await client.submit(build_record())
+            for _ in range(2):
+                with pytest.raises(PredecessorFailedError):
+                    await client.submit(second)
+            with pytest.raises(StreamRejectedError):
+                await outcome
+            await client.submit(second)
+
+    asyncio.run(submit_updates())
+
+
+def test_an_update_passes_a_failure_that_was_raised_but_none_of_its_batch(devnet: Devnet) -> None:
+    rival, first, second = (build_record(StreamUpdate("batch", it)) for it in [0, 0, 1])
+    conflict = replace(first, request_id=rival.request_id, payload=b"changed")
+    with devnet.open_client() as client:
+        client.submit(rival)
+        with pytest.raises(ConflictError):
+            client.submit_many(
+                [build_record(), conflict, *(build_record() for _ in range(500)), second]
+            )
+        client.submit(build_record())
+        with devnet.open_client() as reader:
+            assert reader.get_stream("batch").version == 1
+        with pytest.raises(StreamRejectedError):
+            client.submit(first)
+        client.submit(second)

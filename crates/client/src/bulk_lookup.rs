@@ -37,7 +37,7 @@ impl Client {
         request_ids: &[RequestId],
         end: Position,
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
-        self.get_reader().find_requests(request_ids, end).await
+        self.get_reader().find_requests(request_ids, end, false).await
     }
 
     /// Like [`Client::find_requests`], for the prefix of `request_ids` that one response covers.
@@ -46,7 +46,7 @@ impl Client {
         request_ids: &[RequestId],
         end: Position,
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
-        self.get_reader().find_first_requests(request_ids, end).await
+        self.get_reader().find_first_requests(request_ids, end, false).await
     }
 }
 
@@ -55,10 +55,14 @@ impl Reader {
         self: &Arc<Self>,
         request_ids: &[RequestId],
         end: Position,
+        include_rejections: bool,
     ) -> Result<Page, Error> {
         let mut origins = Vec::new();
         while origins.len() < request_ids.len() {
-            origins.extend(self.find_first_requests(&request_ids[origins.len()..], end).await?);
+            origins.extend(
+                self.find_first_requests(&request_ids[origins.len()..], end, include_rejections)
+                    .await?,
+            );
         }
         Ok(origins)
     }
@@ -67,10 +71,12 @@ impl Reader {
         self: &Arc<Self>,
         ids: &[RequestId],
         end: Position,
+        include_rejections: bool,
     ) -> Result<Page, Error> {
         let message = v1::FindRequestsRequest {
             request_ids: ids.iter().take(MAX_LOOKUP_ID_COUNT).flat_map(|id| id.0).collect(),
             end_position: end.0,
+            include_rejections,
         };
         let reader = self.clone();
         run_in_task(async move {

@@ -169,8 +169,8 @@ impl Client {
     /// waits while `max_pending_requests` submissions are pending. It fails only if `record` is
     /// invalid or cannot be signed: the [`Submission`] returns every other error.
     ///
-    /// An update of a stream follows this client's pending update of an earlier version, and fails with
-    /// [`Error::PredecessorFailed`] unless that is recorded.
+    /// An update of a stream builds on this client's update of the previous version, unless that one's
+    /// [`Submission`] has already returned. If that one fails, it fails with [`Error::PredecessorFailed`].
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
         if self.get_identity().config.is_ordered {
             self.queue_ordered_record(Some(ChainKey::Client), record).await
@@ -254,16 +254,18 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.as_mut().now_or_never();
-            chains.add_call(key, &record, caller)
+            chains.add_call(key, &record, caller, &mut submission)
         };
+        submission.is_retry = entry.is_none();
+        submission.record = (submission.is_retry || !record.streams.is_empty())
+            .then(|| Box::new((record.clone(), self.get_consortium().clone())));
         let Some((entry, prerequisites)) = entry else {
             drop(permit);
             if !submission.outcome.is_empty() {
                 // A caller that retries at once must not starve the task that ends the failure.
                 yield_now().await;
             }
-            let updates = self.resolve_updates(&record).await?;
-            return Ok(Submission { retried_record: Some((record, updates)), ..submission });
+            return self.resolve_updates(&record).await.map(|_| submission);
         };
         // Such a chain has taken it as the record's dependency.
         record.after.take_if(|_| is_stream_chain);
@@ -298,7 +300,7 @@ impl Client {
         let signing_error = tokio::select! {
             biased;
             Ok(outcome) = &mut submission.outcome => {
-                submission = Submission::from_outcome(outcome);
+                submission.outcome = Submission::from_outcome(outcome).outcome;
                 // An earlier record has failed while this one waits for capacity or the signer.
                 if entry.lock().is_some() {
                     return Ok(submission);
@@ -393,6 +395,10 @@ impl Client {
 
     fn get_identity(&self) -> &Identity {
         &self.0.reader.pool.identity
+    }
+
+    pub(crate) fn get_chains(&self) -> &Chains {
+        &self.0.chains
     }
 
     pub(crate) fn get_reader(&self) -> &Arc<Reader> {

@@ -17,9 +17,9 @@ use crate::reads::Reader;
 use crate::verifier::check_content;
 use crate::{Error, RequestOutcome, ValidatorClient};
 
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The most look-ups of single requests in progress. Each asks at least f + 1 validators.
-const MAX_SINGLE_LOOKUP_COUNT: usize = 32;
+pub(crate) const MAX_SINGLE_LOOKUP_COUNT: usize = 32;
 
 pub(crate) struct ExpiryResolver {
     reader: Arc<Reader>,
@@ -152,7 +152,7 @@ impl ExpiryResolver {
         let queries = std::mem::take(&mut *self.queries.lock());
         let ids: Vec<_> = queries.iter().map(|query| query.request_id).collect();
         let end = queries.iter().map(|query| query.end).max().unwrap_or_default();
-        let origins = self.reader.find_requests(&ids, end).await.unwrap_or_default();
+        let origins = self.reader.find_requests(&ids, end, true).await.unwrap_or_default();
         for (query, origin) in queries.into_iter().zip(origins) {
             let _ = query.is_absent.send(origin.is_none());
         }

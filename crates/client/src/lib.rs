@@ -65,6 +65,7 @@ pub use error::Error;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};
 pub use kiravale_types::stream::{StreamUpdate, Writers};
+pub use ordering::ReadMarker;
 pub use outages::OutageEvent;
 pub use outcome::Submission;
 pub use progress::{limit_stall, measure_received_bytes};

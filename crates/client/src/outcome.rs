@@ -1,24 +1,30 @@
 //! The delivery of a submission's result to its caller.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
-use kiravale_types::stream::EnvelopeUpdate;
+use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
 use kiravale_types::{CommitCertificate, Digest};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::ordering::{ReadMarker, SharedFlag};
 use crate::submission::Job;
 use crate::verifier::require_record;
-use crate::{Error, Record};
+use crate::{Consortium, Error, Record};
 
 /// The future outcome of a request. Dropping it does not withdraw the request. Once every clone of
 /// its client and all their submissions are dropped, nothing more is sent, and the outcome is unknown.
 #[must_use = "only the outcome tells whether the request was recorded"]
 pub struct Submission {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
-    /// The record and updates of a retry that shares the request of an earlier call, whose content may differ.
-    pub(crate) retried_record: Option<(Record, Vec<EnvelopeUpdate>)>,
+    /// The record to compare with an [`Error::Conflict`], which a look-up returns for any entry with its id.
+    pub(crate) record: Option<Box<(Record, Arc<Consortium>)>>,
+    /// Whether it shares the request of an earlier call, whose content may differ in any outcome.
+    pub(crate) is_retry: bool,
+    pub(crate) has_failed: Option<SharedFlag>,
+    pub(crate) read_marker: ReadMarker,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
     /// Keeps the client that has yet to sign the request.
@@ -28,9 +34,24 @@ pub struct Submission {
 pub(crate) type Outcome = Result<CommitCertificate, Error>;
 
 impl Submission {
+    /// For a wrapper that passes outcomes on through a queue. A failure of this submission then also fails
+    /// the stream updates that build on it and start before [`ReadMarker::mark_read`].
+    pub fn take_read_marker(&mut self) -> ReadMarker {
+        std::mem::take(&mut self.read_marker)
+    }
+
     pub(crate) fn open_channel() -> (oneshot::Sender<Outcome>, Self) {
         let (sender, outcome) = oneshot::channel();
-        (sender, Self { outcome, retried_record: None, _jobs: None, _client: None })
+        let submission = Self {
+            outcome,
+            record: None,
+            is_retry: false,
+            has_failed: None,
+            read_marker: ReadMarker::default(),
+            _jobs: None,
+            _client: None,
+        };
+        (sender, submission)
     }
 
     pub(crate) fn from_outcome(outcome: Outcome) -> Self {
@@ -45,24 +66,44 @@ impl Future for Submission {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = ready!(self.outcome.poll_unpin(context)).unwrap_or(Err(Error::Closed));
-        Poll::Ready(match (&self.retried_record, result) {
-            (Some(record), Ok(certificate)) => compare_content(record, certificate),
-            (Some(record), Err(Error::Conflict(it) | Error::StreamRejected(it))) => {
-                compare_content(record, *it)
+        let result = match (self.record.take(), result) {
+            (Some(record), Err(Error::Conflict(it))) => compare_content(&record, *it),
+            (Some(record), Err(Error::StreamRejected(it))) if self.is_retry => {
+                compare_content(&record, *it)
             }
+            (Some(record), Ok(it)) if self.is_retry => compare_content(&record, it),
             (_, result) => result,
-        })
+        };
+        let marker = self.take_read_marker();
+        match result {
+            Ok(_) => self.has_failed.iter().for_each(|flag| flag.set_value(false)),
+            Err(_) => marker.mark_read(),
+        }
+        Poll::Ready(result)
+    }
+}
+
+pub(crate) fn send_outcome(callers: Vec<oneshot::Sender<Outcome>>, outcome: Outcome) {
+    let outcomes = std::iter::repeat_n(outcome, callers.len());
+    for (caller, outcome) in callers.into_iter().zip(outcomes) {
+        // The caller may have dropped its submission.
+        let _ = caller.send(outcome);
     }
 }
 
 fn compare_content(
-    (record, updates): &(Record, Vec<EnvelopeUpdate>),
+    (record, consortium): &(Record, Arc<Consortium>),
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
     let content =
         (request.get_envelope_kind(), request.get_trade_id(), request.get_payload_digest());
     if content == (record.kind, &record.trade_id, Digest::hash_bytes(&record.payload))
+        && let Ok(updates) = StreamUpdate::resolve_all(
+            &record.streams,
+            &consortium.get_committee(),
+            &request.get_key(),
+        )
         && (request.iter_updates().map(EnvelopeUpdate::strip_proof))
             .eq(updates.iter().map(|update| update.strip_proof()))
     {

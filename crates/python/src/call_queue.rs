@@ -1,4 +1,5 @@
-//! Passes the records of Python's calls to an ordered client in the order of those calls.
+//! Passes the records of Python's calls to the client in the order of those calls, in ordered mode and
+//! for stream updates.
 //!
 //! A batch passes its records as the client has room, so later calls must wait here for its last one.
 
@@ -8,7 +9,7 @@ use std::vec;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_immediate, ready};
-use kiravale_client::{Client, Error, Record, Submission};
+use kiravale_client::{Client, Error, ReadMarker, Record, Submission};
 use kiravale_types::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -31,14 +32,24 @@ pub struct QueuedRecords {
     records: vec::IntoIter<Record>,
     slot: Option<(Arc<CallQueue>, u64)>,
     earlier_calls: Option<oneshot::Receiver<()>>,
+    /// Present if a record updates a stream.
+    pub read_markers: Option<ReadMarkers>,
 }
 
+/// The markers of one call's submissions. Python reads an outcome later than the client's thread does.
+pub type ReadMarkers = Arc<Mutex<Vec<ReadMarker>>>;
+
 impl QueuedRecords {
-    /// An unordered client has no `queue`.
-    pub fn new(client: Client, records: Vec<Record>, queue: Option<&Arc<CallQueue>>) -> Self {
-        let mut queued =
-            Self { client, records: records.into_iter(), slot: None, earlier_calls: None };
-        if let Some(queue) = queue {
+    pub fn new(
+        client: Client,
+        records: Vec<Record>,
+        queue: &Arc<CallQueue>,
+        is_ordered: bool,
+    ) -> Self {
+        let has_updates = records.iter().any(|record| !record.streams.is_empty());
+        let (records, read_markers) = (records.into_iter(), has_updates.then(Arc::default));
+        let mut queued = Self { client, records, slot: None, earlier_calls: None, read_markers };
+        if is_ordered || has_updates {
             let mut slots = queue.0.lock();
             let last_number = slots.last_key_value().map(|(&number, _)| number);
             let (sender, receiver) = last_number.map(|_| oneshot::channel()).unzip();
@@ -47,6 +58,10 @@ impl QueuedRecords {
             (queued.slot, queued.earlier_calls) = (Some((queue.clone(), number)), receiver);
         }
         queued
+    }
+
+    pub fn is_in_queue(&self) -> bool {
+        self.slot.is_some()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -61,7 +76,13 @@ impl QueuedRecords {
             let _ = earlier_calls.await;
         }
         let (client, record) = (self.client.clone(), self.records.next()?);
-        let mut call = unconstrained(async move { client.start_submission(record).await }).boxed();
+        let read_markers = self.read_markers.clone();
+        let mut call = unconstrained(async move {
+            let mut submission = client.start_submission(record).await?;
+            read_markers.inspect(|markers| markers.lock().push(submission.take_read_marker()));
+            Ok(submission)
+        })
+        .boxed();
         // The first poll fixes the record's index in the order.
         let result = poll_immediate(&mut call).await;
         if self.is_empty() {

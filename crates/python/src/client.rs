@@ -41,7 +41,8 @@ pub struct Client {
 struct OpenClient {
     client: sdk::Client,
     runtime: Runtime,
-    call_queue: Option<Arc<CallQueue>>,
+    call_queue: Arc<CallQueue>,
+    is_ordered: bool,
     callback_sender: EventSender,
 }
 
@@ -79,7 +80,7 @@ impl Client {
         let signer = settings.build_signer(callback_sender.clone())?;
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
-        let call_queue = config.is_ordered.then(Arc::default);
+        let (call_queue, is_ordered) = (Arc::default(), config.is_ordered);
         let runtime = Runtime::start_thread()?;
         let client = {
             let _context = runtime.enter_context();
@@ -89,7 +90,13 @@ impl Client {
             owner: OwnerProcess::get_current(),
             consortium,
             evidence,
-            state: Mutex::new(Some(OpenClient { client, runtime, call_queue, callback_sender })),
+            state: Mutex::new(Some(OpenClient {
+                client,
+                runtime,
+                call_queue,
+                is_ordered,
+                callback_sender,
+            })),
         })
     }
 
@@ -117,22 +124,27 @@ impl Client {
 
     fn submit(&self, record: RecordArgument, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
-        let outcome = state.queue_records(vec![record]).start_sole_record().try_flatten();
+        let records = state.queue_records(vec![record]);
+        let (is_in_queue, markers) = (records.is_in_queue(), records.read_markers.clone());
+        let outcome = records.start_sole_record().try_flatten();
         let call = outcome.map(|result| responder.send_result(result.map(encode_certificate)));
-        Ok(match state.call_queue {
+        let call = match is_in_queue {
             // Otherwise each call would wait in the queue for the task of the previous one.
-            Some(_) => state.runtime.poll_and_spawn_call(call.boxed()),
-            None => state.runtime.spawn_call(call.boxed()),
-        })
+            true => state.runtime.poll_and_spawn_call(call.boxed()),
+            false => state.runtime.spawn_call(call.boxed()),
+        };
+        Ok(call.with_read_markers(markers))
     }
 
     fn submit_many(&self, records: Vec<RecordArgument>, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
         let records = state.queue_records(records);
-        Ok(state.runtime.poll_and_spawn_call(Box::pin(async {
+        let markers = records.read_markers.clone();
+        let call = state.runtime.poll_and_spawn_call(Box::pin(async {
             let result = submit_records(records, &responder).await;
             responder.send_result(result);
-        })))
+        }));
+        Ok(call.with_read_markers(markers))
     }
 
     /// Also returns whether the record is queued already. Otherwise a progress event reports that.
@@ -143,7 +155,9 @@ impl Client {
     ) -> PyResult<(Call, bool)> {
         let state = self.get_state()?;
         let _context = state.runtime.enter_context();
-        let mut queueing = state.queue_records(vec![record]).start_sole_record().boxed();
+        let records = state.queue_records(vec![record]);
+        let markers = records.read_markers.clone();
+        let mut queueing = records.start_sole_record().boxed();
         let (is_queued, queueing) = match queueing.as_mut().now_or_never() {
             Some(result) => (result.is_ok(), Either::Left(future::ready(result))),
             None => (false, Either::Right(queueing)),
@@ -159,7 +173,7 @@ impl Client {
             .await;
             responder.send_result(result.map(encode_certificate));
         };
-        Ok((state.runtime.spawn_call(call.boxed()), is_queued))
+        Ok((state.runtime.spawn_call(call.boxed()).with_read_markers(markers), is_queued))
     }
 
     fn fail_records(&self, request_ids: Vec<[u8; 16]>) -> PyResult<()> {
@@ -334,7 +348,7 @@ impl Client {
 impl OpenClient {
     fn queue_records(&self, records: Vec<RecordArgument>) -> QueuedRecords {
         let records = records.into_iter().map(|record| record.0).collect();
-        QueuedRecords::new(self.client.clone(), records, self.call_queue.as_ref())
+        QueuedRecords::new(self.client.clone(), records, &self.call_queue, self.is_ordered)
     }
 }
 

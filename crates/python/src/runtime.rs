@@ -8,11 +8,14 @@ use std::{io, mem, process};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use kiravale_client::ReadMarker;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, EnterGuard, Handle};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
+
+use crate::call_queue::ReadMarkers;
 
 pyo3::import_exception!(kiravale.errors, ClosedError);
 
@@ -33,6 +36,7 @@ pub struct Runtime {
 pub struct Call {
     owner: OwnerProcess,
     task: Mutex<Option<Task>>,
+    read_markers: Option<ReadMarkers>,
 }
 
 struct Task {
@@ -82,14 +86,14 @@ impl Runtime {
             slot.lock().as_mut().map_or(Poll::Ready(()), |future| future.poll_unpin(context))
         }));
         let task = Task { runtime: self.handle.clone(), abort_handle: task.abort_handle(), future };
-        Call { owner: OwnerProcess::get_current(), task: Mutex::new(Some(task)) }
+        Call::new(Some(task))
     }
 
     /// Like [`Self::spawn_call`], but polls `future` once before it returns.
     pub fn poll_and_spawn_call(&self, mut future: BoxFuture<'static, ()>) -> Call {
         let _context = self.enter_context();
         match future.as_mut().now_or_never() {
-            Some(()) => Call { owner: OwnerProcess::get_current(), task: Mutex::new(None) },
+            Some(()) => Call::new(None),
             None => self.spawn_call(future),
         }
     }
@@ -102,11 +106,24 @@ impl Runtime {
     }
 }
 
-#[pymethods]
 impl Call {
+    fn new(task: Option<Task>) -> Self {
+        Self { owner: OwnerProcess::get_current(), task: Mutex::new(task), read_markers: None }
+    }
+
+    pub fn with_read_markers(mut self, read_markers: Option<ReadMarkers>) -> Self {
+        self.read_markers = read_markers;
+        self
+    }
+
+    fn take_read_markers(&self) -> Vec<ReadMarker> {
+        let markers = self.read_markers.as_ref().filter(|_| self.owner.is_current());
+        markers.map(|markers| mem::take(&mut *markers.lock())).unwrap_or_default()
+    }
+
     /// Drops the future before it returns. After a mere abort, an immediate retry of a record could
     /// join the cancelled call and fail with it.
-    pub fn cancel(&self) {
+    fn drop_future(&self) {
         let Some(task) = self.task.lock().take() else { return };
         if !self.owner.is_current() {
             return mem::forget(task);
@@ -116,6 +133,20 @@ impl Call {
             *slot.lock() = None;
             task.abort_handle.abort();
         }
+    }
+}
+
+#[pymethods]
+impl Call {
+    /// Ends a call whose failure its caller has received.
+    fn mark_read(&self) {
+        self.drop_future();
+        self.take_read_markers().into_iter().for_each(ReadMarker::mark_read);
+    }
+
+    pub fn cancel(&self) {
+        self.drop_future();
+        self.take_read_markers();
     }
 }
 

@@ -38,6 +38,7 @@ class EventRoute:
 @final
 class Call:
     def cancel(self) -> None: ...
+    def mark_read(self) -> None: ...
 
 @final
 class Subscription:

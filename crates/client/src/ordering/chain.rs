@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use kiravale_types::{CommitCertificate, Request, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
+use super::SharedFlag;
 use super::failed_records::FailedRecords;
+use super::refused_updates::RefusedUpdate;
 use crate::Error;
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, send_outcome};
 use crate::submission::Job;
 
 #[derive(Default)]
@@ -22,12 +24,15 @@ pub(super) struct Chain {
     broken_numbers: BTreeSet<u64>,
     /// The requests that must be signed again, each with the number of its entry.
     pub outdated_requests: Vec<(u64, SignedRequest)>,
+    /// The updates behind a failed entry, whose outcomes must be looked up.
+    pub refused_updates: Vec<RefusedUpdate>,
     pub failed_records: FailedRecords,
 }
 
 struct Entry {
     request_id: RequestId,
-    has_updates: bool,
+    /// Present if the record updates a stream. It is set unless the record gets a certificate.
+    has_failed: Option<SharedFlag>,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
@@ -56,6 +61,12 @@ pub(super) struct SignedRequest {
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
 
+impl Entry {
+    fn has_updates(&self) -> bool {
+        self.has_failed.is_some()
+    }
+}
+
 impl Chain {
     /// Returns a chain whose first record follows `after`.
     pub fn new_after(after: Option<RequestId>) -> Self {
@@ -78,7 +89,7 @@ impl Chain {
     /// its outcome, because an older record with that id would satisfy any `after` that names it.
     pub fn find_unlinked_update(&self) -> Option<RequestId> {
         let last = self.entries.values().next_back()?;
-        (last.has_updates && last.dependency.after.is_none()).then_some(last.request_id)
+        (last.has_updates() && last.dependency.after.is_none()).then_some(last.request_id)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -107,12 +118,12 @@ impl Chain {
         &mut self,
         number: u64,
         request_id: RequestId,
-        has_updates: bool,
+        has_failed: Option<SharedFlag>,
         caller: oneshot::Sender<Outcome>,
     ) {
         let entry = Entry {
             request_id,
-            has_updates,
+            has_failed,
             dependency: self.attach_entry(number, request_id),
             revision: 0,
             successor: None,
@@ -137,7 +148,7 @@ impl Chain {
             return Dependency { after: recorded_id, hint: None };
         };
         let id = predecessor.request_id;
-        let needs_link = predecessor.has_updates && predecessor.dependency.after.is_some();
+        let needs_link = predecessor.has_updates() && predecessor.dependency.after.is_some();
         if earlier.next().is_none() && !id.is_label() && !needs_link {
             return Dependency { after: Some(id), hint: None };
         }
@@ -172,7 +183,7 @@ impl Chain {
         let Some(entry) = self.entries.remove(&number) else { return };
         let request_id = entry.request_id;
         // After a conflict, the versions that later records expect would be those of other records.
-        let has_updates = entry.has_updates;
+        let has_updates = entry.has_updates();
         let error = match &result {
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
@@ -260,10 +271,12 @@ impl Chain {
     fn send_outcome(&mut self, entry: Entry, outcome: Outcome) {
         self.numbers.remove(&entry.request_id);
         drop(entry.signed);
-        let outcomes = std::iter::repeat_n(outcome, entry.callers.len());
-        for (caller, outcome) in entry.callers.into_iter().zip(outcomes) {
-            // The caller may have dropped its submission.
-            let _ = caller.send(outcome);
+        entry.has_failed.iter().for_each(|flag| flag.set_value(outcome.is_err()));
+        match outcome {
+            Err(Error::PredecessorFailed) if entry.has_failed.is_some() => {
+                self.refused_updates.push((entry.request_id, entry.callers));
+            }
+            outcome => send_outcome(entry.callers, outcome),
         }
     }
 }

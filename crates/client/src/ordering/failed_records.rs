@@ -24,10 +24,6 @@ impl FailedRecords {
         self.ranks.is_empty()
     }
 
-    pub fn contains_id(&self, request_id: &RequestId) -> bool {
-        self.ranks.contains_key(request_id)
-    }
-
     pub fn list_ids(&self) -> Vec<RequestId> {
         self.ids_by_rank.values().copied().collect()
     }

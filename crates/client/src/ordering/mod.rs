@@ -3,6 +3,7 @@
 
 mod chain;
 mod failed_records;
+mod refused_updates;
 mod stream_routes;
 
 use std::collections::{HashMap, HashSet};
@@ -17,11 +18,14 @@ use tokio::time::timeout;
 
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
-use self::stream_routes::{ChainMember, StreamRoutes};
+use self::refused_updates::RefusedUpdates;
+pub use self::stream_routes::ReadMarker;
+pub(crate) use self::stream_routes::SharedFlag;
+use self::stream_routes::{ChainMember, Predecessors, StreamRoutes};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
-use crate::{Error, Record, Signer};
+use crate::{Error, Record, Signer, Submission};
 
 /// A look-up only saves signatures, so its timeout grows with the number that it can save.
 const MIN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,6 +62,7 @@ pub(crate) struct Chains {
 struct State {
     chains: HashMap<ChainKey, Chain>,
     stream_routes: StreamRoutes,
+    refused_updates: RefusedUpdates,
     last_number: u64,
     /// The chains that wait for the next look-up.
     lookup_keys: HashSet<ChainKey>,
@@ -75,6 +80,17 @@ pub(crate) struct EntryGuard {
     error_on_drop: Option<Error>,
 }
 
+impl ChainKey {
+    /// Returns whether `chain`, which has this key, can be removed.
+    fn is_finished(&self, chain: &Chain) -> bool {
+        match self {
+            Self::Client => false,
+            Self::Trade(_) => chain.is_idle(),
+            Self::Streams(_) => !chain.has_entries(),
+        }
+    }
+}
+
 impl Chains {
     pub fn new(reader: Arc<Reader>) -> Arc<Self> {
         let signing_permits = Semaphore::new(MAX_SIGNING_COUNT);
@@ -86,7 +102,7 @@ impl Chains {
         })
     }
 
-    /// Registers a call, whose outcome goes to `caller`. It returns a new entry, or
+    /// Registers a call, whose outcome goes through `caller` to `submission`. It returns a new entry, or
     /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
     ///
     /// Without a `key`, the record joins the chain of a pending update of one of its streams.
@@ -95,63 +111,61 @@ impl Chains {
         key: Option<ChainKey>,
         record: &Record,
         caller: oneshot::Sender<Outcome>,
+        submission: &mut Submission,
     ) -> Option<(EntryGuard, Prerequisites)> {
-        let State { chains, stream_routes, last_number, .. } = &mut *self.state.lock();
+        let State { chains, stream_routes, refused_updates, last_number, .. } =
+            &mut *self.state.lock();
         let is_pending = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
             chains.get(key).is_some_and(|chain| chain.is_pending(request_id))
         };
-        // Otherwise the outcome of a file's row would depend on when an earlier one fails.
-        let is_failed_row = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
-            matches!(key, ChainKey::Trade(_))
-                && chains.get(key).is_some_and(|chain| chain.failed_records.contains_id(request_id))
-        };
         *last_number += 1;
         let (number, request_id) = (*last_number, record.request_id);
-        let mut predecessors = stream_routes.list_predecessors(&record.streams);
-        let follows_failed_row = predecessors
-            .iter()
-            .any(|(member, is_required)| *is_required && is_failed_row(chains, member));
-        predecessors.retain(|(member, _)| is_pending(chains, member));
+        let marker = &mut submission.read_marker;
+        let Predecessors { pending: mut predecessors, has_failed: follows_failure } =
+            stream_routes.find_predecessors(record, marker, |it| is_pending(chains, it));
         let after = record.after.filter(|_| key.is_none());
         let key = key.unwrap_or_else(|| {
             let retried = stream_routes.find_record(request_id).filter(|it| is_pending(chains, it));
             let can_join = |((key, id), is_required): &&(ChainMember, bool)| {
-                *is_required && after.is_none() && chains[key].is_last(*id)
+                *is_required && after.is_none_or(|it| it == *id) && chains[key].is_last(*id)
             };
             let member = retried.or_else(|| Some(predecessors.iter().find(can_join)?.0.clone()));
             member.map_or(ChainKey::Streams(number), |(key, _)| key)
         });
-        let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
-        if let Some(callers) = chain.join_entry(request_id) {
+        if let Some(callers) = chains.get_mut(&key).and_then(|it| it.join_entry(request_id)) {
             callers.push(caller);
+            stream_routes.join_record(record, marker);
             return None;
         }
+        submission.has_failed = (!record.streams.is_empty()).then(SharedFlag::default);
+        if let Some(has_failed) = submission.has_failed.as_ref().filter(|_| key != ChainKey::Client)
+        {
+            stream_routes
+                .insert_record(&key, record, has_failed, marker, |it| is_pending(chains, it));
+        }
+        let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
         let is_admitted = match key {
-            ChainKey::Streams(_) => true,
-            ChainKey::Trade(_) if follows_failed_row => {
+            ChainKey::Streams(_) => !follows_failure,
+            ChainKey::Trade(_) if follows_failure => {
                 chain.failed_records.append_id(request_id);
                 false
             }
             _ => chain.failed_records.admit_call(request_id),
         };
-        predecessors.retain(|(member, _)| member.0 != key);
-        predecessors.extend(chain.find_unlinked_update().map(|id| ((key.clone(), id), true)));
-        match is_admitted {
-            true => chain.push_entry(number, request_id, !record.streams.is_empty(), caller),
-            false => drop(caller.send(Err(Error::PredecessorFailed))),
-        }
-        if !record.streams.is_empty() {
-            let is_needed = |it: &ChainMember| is_pending(chains, it) || is_failed_row(chains, it);
-            stream_routes.insert_record(
-                (key.clone(), request_id),
-                &record.streams,
-                |it| is_pending(chains, it),
-                is_needed,
-            );
-        }
         if !is_admitted {
+            submission.has_failed.iter().for_each(|flag| flag.set_value(true));
+            if key.is_finished(chain) {
+                chains.remove(&key);
+            }
+            match record.streams.is_empty() {
+                true => drop(caller.send(Err(Error::PredecessorFailed))),
+                false => refused_updates.add_updates(vec![(request_id, vec![caller])], self),
+            }
             return None;
         }
+        predecessors.retain(|(member, _)| member.0 != key);
+        predecessors.extend(chain.find_unlinked_update().map(|id| ((key.clone(), id), true)));
+        chain.push_entry(number, request_id, submission.has_failed.clone(), caller);
         let mut prerequisites = Vec::new();
         for ((other_key, id), is_required) in &predecessors {
             let (sender, receiver) = oneshot::channel();
@@ -160,6 +174,11 @@ impl Chains {
             prerequisites.push((receiver, *is_required));
         }
         Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
+    }
+
+    /// Call it when the caller has read the stream `name`, on which its next update then builds.
+    pub fn remove_failed_updates(&self, name: &str) {
+        self.state.lock().stream_routes.remove_failed_updates(name);
     }
 
     pub fn list_failed_ids(&self) -> Vec<RequestId> {
@@ -212,12 +231,8 @@ impl Chains {
             });
         }
         let outdated_requests = std::mem::take(&mut chain.outdated_requests);
-        let is_finished = match key {
-            ChainKey::Client => false,
-            ChainKey::Trade(_) => chain.is_idle(),
-            ChainKey::Streams(_) => !chain.has_entries(),
-        };
-        if is_finished {
+        let refused_updates = std::mem::take(&mut chain.refused_updates);
+        if key.is_finished(chain) {
             state.chains.remove(key);
         } else if chain.has_broken_link() && undelivered_jobs.is_empty() {
             state.lookup_keys.insert(key.clone());
@@ -225,6 +240,7 @@ impl Chains {
                 self.runtime.spawn(self.clone().run_lookups());
             }
         }
+        state.refused_updates.add_updates(refused_updates, self);
         drop(state);
         for (number, signed) in outdated_requests {
             self.runtime.spawn(self.build_guard(key, number, Error::Closed).sign_again(signed));
@@ -264,7 +280,7 @@ impl Chains {
     async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Option<HashSet<RequestId>> {
         let head = self.reader.read_range(Position(0), 0).await.ok()?.head?;
         let end = Position(head.header.entry_count);
-        let origins = self.reader.find_requests(request_ids, end).await.ok()?;
+        let origins = self.reader.find_requests(request_ids, end, false).await.ok()?;
         Some(
             request_ids
                 .iter()

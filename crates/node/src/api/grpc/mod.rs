@@ -91,10 +91,12 @@ impl Ledger for GrpcService {
         &self,
         call: Request<v1::FindRequestsRequest>,
     ) -> Result<Response<v1::FindRequestsResponse>> {
-        let v1::FindRequestsRequest { request_ids, end_position } = call.get_ref();
+        let v1::FindRequestsRequest { request_ids, end_position, include_rejections } =
+            call.get_ref();
         let ids = request_ids.chunks(16).map(|id| decode_array("request_ids", id).map(RequestId));
         let (read, ids) = (decode_read_call(&call, &[])?, ids.collect::<Result<_>>()?);
-        let fields = self.0.find_requests(read, ids, Position(*end_position)).await?;
+        let fields =
+            self.0.find_requests(read, ids, Position(*end_position), *include_rejections).await?;
         let encode_id = |id: RequestId| id.0.to_vec().into();
         let fields = fields.into_iter().map(|(expires_at, after)| {
             (expires_at.unwrap_or_default().0, after.map(encode_id).unwrap_or_default())

@@ -169,7 +169,7 @@ pub(super) async fn find_requests(
     call: ReadCall,
     JsonBody(LookupBody { request_ids, end_position }): JsonBody<LookupBody>,
 ) -> Result<Json<Value>, HttpError> {
-    let fields = handlers.find_requests(call, request_ids, end_position).await?;
+    let fields = handlers.find_requests(call, request_ids, end_position, false).await?;
     let (expires_at, after): (Vec<_>, Vec<_>) = fields.into_iter().unzip();
     Ok(Json(json!({ "expires_at": expires_at, "after": after })))
 }

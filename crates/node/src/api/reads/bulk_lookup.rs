@@ -26,6 +26,7 @@ impl Handlers {
         call: ReadCall,
         request_ids: Vec<RequestId>,
         end: Position,
+        include_rejections: bool,
     ) -> Result<Vec<(Option<Timestamp>, Option<RequestId>)>, ReadError> {
         if request_ids.len() > MAX_LOOKUP_ID_COUNT {
             return Err(ReadError::TooManyIds(request_ids.len()));
@@ -60,8 +61,8 @@ impl Handlers {
                     }
                 };
                 fields.push(match request.get_rejection() {
-                    Some(_) => (None, None),
-                    None => (Some(request.get_expires_at()), request.get_after()),
+                    Some(_) if !include_rejections => (None, None),
+                    _ => (Some(request.get_expires_at()), request.get_after()),
                 });
                 byte_count += request.as_bytes().len() as u64;
                 if byte_count >= MAX_READ_BYTES {

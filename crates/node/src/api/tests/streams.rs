@@ -1,12 +1,12 @@
 //! Streams through the SDK (R6).
 
 use futures::future::{join_all, try_join_all};
-use kiravale_client::{Client, Error, Record, StreamUpdate, Writers};
+use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Submission, Writers};
 use kiravale_types::encoding::{format_json, parse_strict_json};
 use kiravale_types::stream::{StreamCondition, StreamProof};
-use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position};
+use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, RequestId};
 
-use super::cluster::{Cluster, wait_for};
+use super::cluster::{Cluster, build_config, wait_for};
 use super::receipts::create_auditor;
 use crate::api::FalseHistorySettings;
 
@@ -197,7 +197,6 @@ async fn a_rejection_fails_no_update_of_another_stream() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "K593")]
 async fn a_pipelined_retry_behind_a_rejection_returns_its_position() {
     let cluster = Cluster::start().await;
     let (client, records) =
@@ -209,7 +208,6 @@ async fn a_pipelined_retry_behind_a_rejection_returns_its_position() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "K590")]
 async fn an_update_follows_a_failure_that_its_caller_has_not_seen() {
     let cluster = Cluster::start().await;
     let (client, first) = (cluster.create_client(0), build_record(&[("title", 0)]));
@@ -244,4 +242,98 @@ async fn a_row_does_not_pass_one_whose_id_is_recorded_with_other_content() {
             .await
             .unwrap_err();
     }
+}
+
+#[tokio::test]
+async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
+    let cluster = Cluster::start_sized(4, 8).await;
+    let (client, mut records) =
+        (cluster.create_client(0), [0, 0, 1, 7, 2, 9].map(|it| build_record(&[("title", it)])));
+    for record in &records[..5] {
+        drop(wait_for(client.submit(record.clone())).await);
+    }
+    records[4].streams[0].expected_version = Some(8);
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    let ordered = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let row_client = cluster.create_client(0);
+    let submit_row =
+        async |row: &Record| row_client.start_row_submission(row.clone(), true).await?.await;
+    for outcomes in [
+        submit_all(&client, &records[1..]).await,
+        submit_all(&cluster.create_client(4), &records[1..]).await,
+        submit_all(&ordered, &records[1..]).await,
+        wait_for(join_all(records[1..].iter().map(submit_row))).await,
+    ] {
+        assert!(
+            matches!(
+                outcomes[..],
+                [
+                    Err(Error::StreamRejected(_)),
+                    Ok(_),
+                    Err(Error::StreamRejected(_)),
+                    Err(Error::Conflict(_)),
+                    Err(Error::PredecessorFailed)
+                ]
+            ),
+            "{outcomes:?}"
+        );
+    }
+    assert!(!ordered.get_failed_request_ids().contains(&records[2].request_id));
+}
+
+/// Starts an update of version 0 of `name`, which another client has just created. It returns once `client`
+/// has received the rejection, because a competing update waits for that.
+async fn start_losing_update(
+    cluster: &Cluster,
+    client: &Client,
+    name: &str,
+) -> (RequestId, Submission) {
+    wait_for(cluster.create_client(0).submit(build_record(&[(name, 0)]))).await.unwrap();
+    let other_name = format!("{name}-other");
+    let record = build_record(&[(name, 0), (&other_name, 0)]);
+    let submission = wait_for(client.start_submission(record.clone())).await.unwrap();
+    wait_for(client.submit(build_record(&[(&other_name, 0)]))).await.unwrap();
+    (record.request_id, submission)
+}
+
+#[tokio::test]
+async fn a_failure_blocks_its_successor_until_the_caller_knows_of_it() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    let is_refused = async |record| match wait_for(client.submit(record)).await {
+        Err(Error::PredecessorFailed) => true,
+        result => result.map(|_| false).unwrap(),
+    };
+    let build_successor = |name| build_record(&[(name, 1)]);
+
+    let (request_id, submission) = start_losing_update(&cluster, &client, "held").await;
+    wait_for(client.get_stream("held")).await.unwrap();
+    // These updates cause a pruning.
+    submit_all(&client, &Vec::from_iter((0..1100).map(|it| build_record(&[("long", it)])))).await;
+    for _ in 0..2 {
+        assert!(is_refused(build_successor("held")).await);
+    }
+    get_rejection(wait_for(submission).await);
+    assert!(is_refused(build_successor("held").with_after(request_id)).await);
+    assert!(!is_refused(build_successor("held")).await);
+
+    drop(start_losing_update(&cluster, &client, "dropped").await);
+    assert!(is_refused(build_successor("dropped")).await);
+    assert!(!is_refused(build_successor("dropped")).await);
+
+    drop(start_losing_update(&cluster, &client, "read").await);
+    wait_for(client.get_stream("read")).await.unwrap();
+    assert!(!is_refused(build_successor("read")).await);
+
+    let _unread = start_losing_update(&cluster, &client, "any").await;
+    assert!(is_refused(build_record(&[]).with_stream(StreamUpdate::new("any"))).await);
+}
+
+#[tokio::test]
+async fn a_second_pipeline_behind_a_pending_one_never_applies_to_the_version_of_a_rival() {
+    let cluster = Cluster::start().await;
+    wait_for(cluster.create_client(0).submit(build_record(&[("title", 0)]))).await.unwrap();
+    let records = [5, 0, 1].map(|version| build_record(&[("title", version)]));
+    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    assert!(matches!(outcomes[2], Err(Error::PredecessorFailed)), "{outcomes:?}");
 }
