@@ -13,9 +13,9 @@ use clap::Parser;
 use kiravale_network::emulation::{LinkConditions, NetworkConditions};
 use kiravale_network::session::LinkEvent;
 use kiravale_network::uplink::TrafficClass;
-use kiravale_network::{Channel, FrameHandler, Membership, Peer, Transport, socket};
-use kiravale_types::Committee;
+use kiravale_network::{Channel, FrameHandler, Membership, Peer, Priority, Transport, socket};
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::{Committee, MemberId};
 use parking_lot::Mutex;
 
 /// The time for every link to connect and to change to datagrams.
@@ -44,6 +44,9 @@ struct Arguments {
     /// The mean; sizes are uniform from a quarter of it to seven quarters
     #[arg(long, default_value_t = 8700)]
     batch_bytes: usize,
+    /// The copies of a batch get slacks that are evenly spaced up to this
+    #[arg(long, default_value_t = 0)]
+    max_slack_ms: u64,
     /// The pace of each validator
     #[arg(long, default_value_t = NonZeroU32::MAX)]
     uplink_mbit_s: NonZeroU32,
@@ -199,7 +202,18 @@ fn broadcast_frames(arguments: &Arguments, index: usize, transport: &Transport, 
         };
         let mut frame = (origin.elapsed().as_micros() as u64).to_le_bytes().to_vec();
         frame.resize(frame_bytes.max(frame.len()), 0);
-        transport.broadcast(channel, frame.into());
+        let (frame, mut outbox) = (Bytes::from(frame), transport.create_outbox());
+        for peer in 0..arguments.validator_count as u16 {
+            let max_slack_ms = if channel == Channel::Lane { arguments.max_slack_ms } else { 0 };
+            let slack = Duration::from_millis(max_slack_ms) * u32::from(peer)
+                / arguments.validator_count as u32;
+            outbox.send_with_priority(
+                MemberId(peer),
+                channel,
+                frame.clone(),
+                Priority::Slack(slack),
+            );
+        }
     }
 }
 

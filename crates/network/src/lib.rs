@@ -21,6 +21,8 @@ pub mod resolver;
 pub mod session;
 pub mod socket;
 pub mod task;
+#[cfg(feature = "validator")]
+mod timer;
 pub mod tls;
 #[cfg(feature = "validator")]
 mod transport;

@@ -611,3 +611,17 @@ async fn dead_connection_of_an_idle_lane_is_closed_once_a_record_waits_on_it() {
     }
     assert!(second.transport.is_connected(FIRST, Channel::Control));
 }
+
+#[tokio::test]
+async fn frames_with_slack_leave_without_a_next_frame() {
+    let [first, mut second] = Cluster::new(2).start_nodes().await;
+    let priority = kiravale_network::Priority::Slack(Duration::from_millis(60));
+    for _ in 0..5 {
+        let mut outbox = first.transport.create_outbox();
+        for frame in ["first", "second"] {
+            outbox.send_with_priority(SECOND, Channel::Lane, frame.into(), priority);
+        }
+        drop(outbox);
+        assert_eq!(second.receive_frames(FIRST, Channel::Lane).await, ["first", "second"]);
+    }
+}

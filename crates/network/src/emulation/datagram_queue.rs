@@ -1,17 +1,37 @@
 //! Delay, jitter, loss and the bandwidth limit for outgoing datagrams.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 use std::task::Context;
 
+use bytes::{Bytes, BytesMut};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use slab::Slab;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::EmulatedLink;
-use super::delay_line::{TIMER_LEAD, Timer};
+use super::delay_line::TIMER_LEAD;
 use super::tcp_model::Path;
 use crate::session::Datagrams;
+use crate::timer::Timer;
+
+const BLOCK_BYTES: usize = 256 << 10;
+const MAX_FREE_BLOCK_COUNT: usize = 8;
+
+/// Consecutive datagrams in flight.
+pub(crate) struct DelayedDatagrams {
+    pub bytes: Bytes,
+    pub lengths: SmallVec<[usize; 8]>,
+}
+
+/// The memory of the datagrams in flight. An allocation for each would cost page faults.
+pub(crate) struct DatagramArena {
+    block: BytesMut,
+    /// Oldest first. Each is reused once its datagrams have left.
+    full_blocks: VecDeque<BytesMut>,
+}
 
 /// The path to one destination.
 pub(crate) struct DatagramPath {
@@ -24,8 +44,9 @@ pub(crate) struct DatagramPath {
 
 /// Items in flight. Each stands for consecutive datagrams.
 pub(crate) struct DelayQueue<T> {
-    /// By arrival time, then in the order of sending.
-    arrivals: BTreeMap<(Instant, u64), T>,
+    /// The indexes of `items` by arrival time, then in the order of sending.
+    arrivals: BinaryHeap<Reverse<(Instant, u64, usize)>>,
+    items: Slab<T>,
     sent_count: u64,
     /// The earliest arrival time, and whether the timer has yet to be set to it.
     deadline: Option<Instant>,
@@ -35,8 +56,8 @@ pub(crate) struct DelayQueue<T> {
 
 impl<T> Default for DelayQueue<T> {
     fn default() -> Self {
-        let (arrivals, sent_count, deadline, is_deadline_new, timer) = Default::default();
-        Self { arrivals, sent_count, deadline, is_deadline_new, timer }
+        let (arrivals, items, sent_count, deadline, is_deadline_new, timer) = Default::default();
+        Self { arrivals, items, sent_count, deadline, is_deadline_new, timer }
     }
 }
 
@@ -56,7 +77,8 @@ impl DatagramPath {
         &mut self,
         datagrams: &Datagrams,
         now: Instant,
-    ) -> Option<(Instant, Datagrams)> {
+        arena: &mut DatagramArena,
+    ) -> Option<(Instant, DelayedDatagrams)> {
         let Self { link, random, arrival_time, was_last_lost } = self;
         let conditions = link.get_conditions();
         let path = Path::new(&conditions);
@@ -69,7 +91,7 @@ impl DatagramPath {
         let after_loss = (1.0 - 1.0 / conditions.loss_burst_length.max(1.0)).max(loss);
         let after_arrival = loss * (1.0 - after_loss) / (1.0 - loss);
         let mut remainder = &datagrams.bytes[..];
-        let (mut bytes, mut lengths) = (Vec::with_capacity(remainder.len()), SmallVec::new());
+        let (bytes, mut lengths) = (arena.reserve_bytes(remainder.len()), SmallVec::new());
         for &length in &datagrams.lengths {
             *was_last_lost =
                 random.random_bool(if *was_last_lost { after_loss } else { after_arrival });
@@ -81,7 +103,29 @@ impl DatagramPath {
         }
         let delay = path.delay + path.jitter.mul_f64(random.random());
         *arrival_time = (departure_time + delay - TIMER_LEAD).max(*arrival_time);
-        Some((*arrival_time, Datagrams { bytes, lengths }))
+        Some((*arrival_time, DelayedDatagrams { bytes: bytes.split().freeze(), lengths }))
+    }
+}
+
+impl Default for DatagramArena {
+    fn default() -> Self {
+        Self { block: BytesMut::with_capacity(BLOCK_BYTES), full_blocks: VecDeque::new() }
+    }
+}
+
+impl DatagramArena {
+    fn reserve_bytes(&mut self, byte_count: usize) -> &mut BytesMut {
+        if self.block.capacity() < byte_count {
+            let is_free = |block: &mut BytesMut| block.try_reclaim(BLOCK_BYTES);
+            // A surplus remains after a burst.
+            if self.full_blocks.get_mut(MAX_FREE_BLOCK_COUNT).is_some_and(is_free) {
+                self.full_blocks.pop_front();
+            }
+            let mut block = self.full_blocks.pop_front_if(is_free).unwrap_or_default();
+            block.reserve(byte_count.max(BLOCK_BYTES));
+            self.full_blocks.push_back(std::mem::replace(&mut self.block, block));
+        }
+        &mut self.block
     }
 }
 
@@ -92,7 +136,7 @@ impl<T> DelayQueue<T> {
 
     /// Call [`DelayQueue::drain_arrivals`] afterwards, which sets the timer.
     pub fn push_item(&mut self, arrival_time: Instant, item: T) {
-        self.arrivals.insert((arrival_time, self.sent_count), item);
+        self.arrivals.push(Reverse((arrival_time, self.sent_count, self.items.insert(item))));
         self.sent_count += 1;
         if self.deadline.is_none_or(|deadline| arrival_time < deadline) {
             (self.deadline, self.is_deadline_new) = (Some(arrival_time), true);
@@ -111,13 +155,14 @@ impl<T> DelayQueue<T> {
         {
             return;
         }
-        while let Some(entry) = self.arrivals.first_entry()
+        while let Some(&Reverse((arrival_time, _, index))) = self.arrivals.peek()
             && let now = Instant::now()
-            && entry.key().0 <= now
+            && arrival_time <= now
         {
-            handle_item(entry.remove(), now);
+            self.arrivals.pop();
+            handle_item(self.items.remove(index), now);
         }
-        self.deadline = self.arrivals.keys().next().map(|&(arrival_time, _)| arrival_time);
+        self.deadline = self.arrivals.peek().map(|&Reverse((arrival_time, ..))| arrival_time);
         self.timer.schedule_wake(context, self.deadline);
     }
 }

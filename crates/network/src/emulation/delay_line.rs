@@ -2,11 +2,9 @@
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
-use std::pin::Pin;
-use std::task::Context;
 use std::time::Duration;
 
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::Instant;
 
 use super::{EmulatedLink, TcpModel};
 use crate::uplink::add_tcp_headers;
@@ -36,10 +34,6 @@ pub(super) struct DelayLine {
     /// When the bandwidth limit finishes transmitting `bytes`.
     departure_time: Instant,
 }
-
-/// A timer that is allocated at first use, and reset only when its deadline changes.
-#[derive(Default)]
-pub(super) struct Timer(Option<Pin<Box<Sleep>>>);
 
 impl DelayLine {
     pub(super) fn new(link: EmulatedLink) -> Self {
@@ -127,23 +121,5 @@ impl DelayLine {
         let wait = (self.departure_time - now).saturating_sub(MAX_BACKLOG);
         let wait = wait.max(shared_delay.saturating_sub(MAX_SHARED_BACKLOG));
         (!wait.is_zero()).then(|| now + wait)
-    }
-}
-
-impl Timer {
-    pub(super) fn is_elapsed(&self) -> bool {
-        self.0.as_ref().is_some_and(|sleep| sleep.is_elapsed())
-    }
-
-    /// Wakes the task of `context` at `deadline`, or at once if that has passed.
-    pub(super) fn schedule_wake(&mut self, context: &mut Context<'_>, deadline: Option<Instant>) {
-        let Some(deadline) = deadline else { return };
-        let sleep = self.0.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
-        if sleep.deadline() != deadline {
-            sleep.as_mut().reset(deadline);
-        }
-        if sleep.as_mut().poll(context).is_ready() {
-            context.waker().wake_by_ref();
-        }
     }
 }

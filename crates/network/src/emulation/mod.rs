@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-pub(crate) use datagram_queue::{DatagramPath, DelayQueue};
+pub(crate) use datagram_queue::{DatagramArena, DatagramPath, DelayQueue, DelayedDatagrams};
 pub use stream::EmulatedStream;
 pub use tcp_model::TcpModel;
 

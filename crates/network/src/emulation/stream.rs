@@ -13,7 +13,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use super::EmulatedLink;
-use super::delay_line::{DelayLine, Timer};
+use super::delay_line::DelayLine;
+use crate::timer::Timer;
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// How long a dropped stream keeps delivering what was written to it, as a closed socket does.

@@ -25,6 +25,7 @@
 
 mod bulk_keepalive;
 mod cipher;
+mod coalescing;
 mod connection;
 mod directory;
 mod endpoint;

@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Channel;
+use super::coalescing::Coalescer;
 use super::framing::{HEADER_BYTES, encode_length};
 
 /// Counted for each frame in addition to its length, which bounds a queue of empty frames.
@@ -23,7 +24,8 @@ const FRAME_OVERHEAD_BYTES: usize = 64;
 pub enum Priority {
     /// Before every other frame of its channel.
     Urgent,
-    /// As if it were queued this much later. The frames to one peer keep their order.
+    /// As if it were queued this much later. It may wait for the next frame meanwhile. The frames
+    /// to one peer keep their order.
     Slack(Duration),
 }
 
@@ -52,6 +54,8 @@ pub(super) enum WriterStep {
 pub(super) enum ChunkStep {
     Send(ChunkInfo),
     WindowFull,
+    /// The queued frames wait for the next one until this time.
+    WaitUntil(Instant),
     /// See [`WriterStep::ReportRecovery`].
     ReportRecovery,
     Empty,
@@ -82,6 +86,7 @@ struct State {
     remainder: Bytes,
     is_remainder_urgent: bool,
     last_queue_time: Option<Instant>,
+    coalescer: Coalescer,
     urgent: Frames,
     ordinary: Frames,
     /// The addresses of the frames that the writer has started, oldest first. The session holds a
@@ -150,6 +155,9 @@ impl SendQueue {
     /// even after it opens its window: otherwise one peer could raise the backlog at will.
     pub(super) fn get_backlog_bytes(&self) -> usize {
         let state = self.state.lock();
+        if state.coalescer.deadline.is_some() {
+            return 0;
+        }
         state.get_queued_bytes().saturating_sub(state.window_blocked_bytes)
     }
 
@@ -168,7 +176,9 @@ impl SendQueue {
         state.is_overflowed |= is_full;
         let is_accepted = state.is_connected && !state.is_standby && !is_full;
         if is_accepted {
-            state.get_frames(is_urgent).append_frame(frame, slack);
+            let now = Instant::now();
+            state.coalescer.record_frame(now, slack, state.get_queued_bytes(), frame.len());
+            state.get_frames(is_urgent).append_frame(frame, now + slack);
         }
         is_accepted
     }
@@ -207,7 +217,7 @@ impl SendQueue {
                 }
                 // The other half stays free for senders that cannot wait.
                 if state.ordinary.get_memory_bytes() < self.limit_bytes / 2 {
-                    state.ordinary.append_frame(frame, Duration::ZERO);
+                    state.ordinary.append_frame(frame, Instant::now());
                     break;
                 }
             }
@@ -250,6 +260,10 @@ impl SendQueue {
             state.window_blocked_bytes = usize::MAX;
             return ChunkStep::WindowFull;
         };
+        if let Some(deadline) = state.coalescer.deadline.filter(|&it| it > Instant::now()) {
+            return ChunkStep::WaitUntil(deadline);
+        }
+        state.coalescer.deadline = None;
         let (is_urgent, is_frame_start) = (state.is_urgent(), state.remainder.is_empty());
         let has_window_backlog = state.window_blocked_bytes > 0;
         state.take_chunk(max_bytes, self.tracks_sent_frames, parts);
@@ -291,8 +305,7 @@ impl OpenQueue<'_> {
 
     /// Removes up to `max_bytes` of the stream of frames and their length prefixes.
     ///
-    /// A frame is split only if it exceeds `max_bytes` by itself. So the peers of a broadcast mostly
-    /// get the same chunks, which share their parity.
+    /// A frame is split only if it exceeds `max_bytes` by itself. So most chunks may pass a lost one.
     pub(super) fn take_chunk(&self, max_bytes: usize) -> Vec<Bytes> {
         let mut parts = Vec::new();
         self.0.state.lock().take_chunk(max_bytes, self.0.tracks_sent_frames, &mut parts);
@@ -368,9 +381,9 @@ impl Frames {
         self.wire_bytes + self.frames.len() * FRAME_OVERHEAD_BYTES
     }
 
-    fn append_frame(&mut self, frame: Bytes, slack: Duration) {
+    fn append_frame(&mut self, frame: Bytes, queued_at: Instant) {
         self.wire_bytes += HEADER_BYTES + frame.len();
-        self.frames.push_back((frame, Instant::now() + slack));
+        self.frames.push_back((frame, queued_at));
     }
 
     fn take_frame(&mut self, max_wire_bytes: usize) -> Option<(Bytes, Instant)> {

@@ -63,14 +63,14 @@ impl DatagramIo {
         if self.delay_queues.delay_transmission(peer, destination, datagrams, now) {
             return;
         }
-        self.socket.send_datagrams(destination, datagrams);
+        self.socket.send_datagrams(destination, &datagrams.bytes, &datagrams.lengths);
     }
 
     /// Lets the task of `context` be woken when the datagrams that have not left can do so.
     pub fn finish_round(&mut self, context: &mut Context<'_>) {
         #[cfg(feature = "fault-injection")]
         self.delay_queues.outbound.drain_arrivals(context, |(destination, datagrams), _| {
-            self.socket.send_datagrams(destination, &datagrams);
+            self.socket.send_datagrams(destination, &datagrams.bytes, &datagrams.lengths);
         });
         if self.socket.can_flush(context) {
             context.waker().wake_by_ref();

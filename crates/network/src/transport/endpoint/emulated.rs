@@ -8,7 +8,9 @@ use kiravale_types::MemberId;
 use quinn_udp::RecvMeta;
 use tokio::time::Instant;
 
-use crate::emulation::{DatagramPath, DelayQueue, NetworkEmulator};
+use crate::emulation::{
+    DatagramArena, DatagramPath, DelayQueue, DelayedDatagrams, NetworkEmulator,
+};
 use crate::session::{Datagrams, UDP_HEADER_BYTES};
 
 /// A timer would exceed a shorter wait for the downlink by more than that wait.
@@ -17,16 +19,17 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 pub(super) struct DelayQueues {
     emulator: NetworkEmulator,
     paths: AHashMap<(MemberId, SocketAddr), DatagramPath>,
+    arena: DatagramArena,
     /// What is in flight, with its destination.
-    pub outbound: DelayQueue<(SocketAddr, Datagrams)>,
+    pub outbound: DelayQueue<(SocketAddr, DelayedDatagrams)>,
     /// The reads that wait for the downlink.
     pub inbound: DelayQueue<(RecvMeta, Vec<u8>)>,
 }
 
 impl DelayQueues {
     pub fn new(emulator: NetworkEmulator) -> Self {
-        let (paths, outbound, inbound) = Default::default();
-        Self { emulator, paths, outbound, inbound }
+        let (paths, arena, outbound, inbound) = Default::default();
+        Self { emulator, paths, arena, outbound, inbound }
     }
 
     /// Returns whether the link to `peer` has queued or dropped `datagrams`.
@@ -42,7 +45,8 @@ impl DelayQueues {
         if path.is_perfect() {
             return false;
         }
-        if let Some((arrival_time, delivered)) = path.draw_passage(datagrams, now) {
+        if let Some((arrival_time, delivered)) = path.draw_passage(datagrams, now, &mut self.arena)
+        {
             self.outbound.push_item(arrival_time, (destination, delivered));
         }
         true

@@ -4,6 +4,7 @@
 //! thus touches only its session's state, and wakes no other task (`journal/event-loop.md`). The task
 //! of a link serves only its TCP connection, through a [`SessionHandle`].
 
+mod blockage;
 mod datagram_io;
 #[cfg(feature = "fault-injection")]
 mod emulated;
@@ -31,14 +32,13 @@ use super::directory::{LinkTable, PeerLink};
 use super::session_link::SessionSetup;
 use super::{Channel, FrameHandler, Transport};
 use crate::session::{Session, TICK_INTERVAL};
+use crate::timer::Timer;
+use crate::uplink::Direction;
+use blockage::BlockageDetector;
 use datagram_io::DatagramIo;
 use ready_queue::{ReadyQueue, WakeQueue};
 pub(super) use session_driver::SessionDriver;
 use session_driver::{Buffers, Round};
-
-/// For this long after one link's blockage, all control chunks are announced, so that the other links
-/// notice theirs a round trip sooner.
-const BLOCKAGE_ALERT_TICK_COUNT: u32 = 40;
 
 /// The sessions of one listener. Clones share them.
 #[derive(Clone)]
@@ -58,19 +58,21 @@ struct Sessions {
     drivers: Slab<SessionDriver>,
     indexes: AHashMap<SessionId, usize>,
     ready: ReadyQueue,
-    /// The remaining ticks of [`BLOCKAGE_ALERT_TICK_COUNT`].
-    alert_tick_count: u32,
+    /// Each [`SessionDriver::flush_deadline`] that is set, by index.
+    flush_deadlines: AHashMap<usize, Instant>,
+    blockage: BlockageDetector,
     tables: watch::Receiver<Arc<LinkTable>>,
 }
 
 impl Endpoint {
     pub fn new(transport: &Transport) -> Self {
-        let (drivers, indexes, ready, alert_tick_count) = Default::default();
+        let (drivers, indexes, ready, flush_deadlines, blockage) = Default::default();
         let sessions = Sessions {
             drivers,
             indexes,
             ready,
-            alert_tick_count,
+            flush_deadlines,
+            blockage,
             tables: transport.0.table.subscribe(),
         };
         Self { sessions: Arc::new(Mutex::new(sessions)), wake_queue: Arc::default() }
@@ -103,6 +105,7 @@ impl Endpoint {
     ) {
         let (mut io, mut buffers) = (DatagramIo::new(&transport, address), Buffers::default());
         let (clock_origin, mut tick_timer) = (Instant::now(), pin!(sleep(TICK_INTERVAL)));
+        let mut flush_timer = Timer::default();
         let mut run_round = |context: &mut Context<'_>| {
             let sessions = &mut *self.sessions.lock();
             let has_more_input = sessions.receive_datagrams(&mut io, context, clock_origin);
@@ -115,6 +118,11 @@ impl Endpoint {
             }
             if io.socket.flush_backlog(context) {
                 sessions.drivers.iter().for_each(|(index, _)| self.wake_queue.wake_session(index));
+            }
+            if !sessions.flush_deadlines.is_empty() && flush_timer.is_elapsed() {
+                let now = Instant::now();
+                let due = sessions.flush_deadlines.extract_if(|_, deadline| *deadline <= now);
+                due.for_each(|(index, _)| self.wake_queue.wake_session(index));
             }
             self.wake_queue.drain_indexes(context, |index| {
                 if let Some(driver) = sessions.drivers.get_mut(index) {
@@ -131,6 +139,7 @@ impl Endpoint {
                 clock_origin,
             });
             io.finish_round(context);
+            flush_timer.schedule_wake(context, sessions.flush_deadlines.values().min().copied());
             if has_more_input || !sessions.ready.is_empty() {
                 Poll::Ready(())
             } else {
@@ -174,10 +183,15 @@ impl Sessions {
                 self.tables.mark_unchanged();
                 self.drivers.iter_mut().for_each(|(_, driver)| driver.read_role());
             }
-            if let Some((index, driver)) = self.ready.pop_session(&mut self.drivers)
-                && driver.run_turn(round)
-            {
+            let Some((index, driver)) = self.ready.pop_session(&mut self.drivers) else { continue };
+            let previous_deadline = driver.flush_deadline;
+            if driver.run_turn(round) {
                 self.ready.insert_session(index, driver);
+            }
+            if driver.flush_deadline != previous_deadline {
+                self.flush_deadlines.remove(&index);
+                self.flush_deadlines
+                    .extend(driver.flush_deadline.map(|deadline| (index, deadline)));
             }
         }
     }
@@ -187,12 +201,8 @@ impl Sessions {
         let blocked_peers: Vec<_> = (self.drivers.iter_mut())
             .filter_map(|(_, it)| it.session.take_blockage().then_some(Arc::as_ptr(&it.peer)))
             .collect();
-        self.alert_tick_count = match blocked_peers.is_empty() {
-            true => self.alert_tick_count.saturating_sub(1),
-            false => BLOCKAGE_ALERT_TICK_COUNT,
-        };
         let announces_every_chunk =
-            self.alert_tick_count > 0 || transport.0.is_leading.load(Ordering::Relaxed);
+            self.blockage.is_alert_active() || transport.0.is_leading.load(Ordering::Relaxed);
         let (mut samples, mut active_peers) = (Vec::new(), AHashSet::new());
         for (index, driver) in &mut self.drivers {
             if driver.channel == Channel::Control && driver.session.get_silence().is_zero() {
@@ -213,6 +223,15 @@ impl Sessions {
         }
         *transport.0.tick_lateness.lock() = lateness;
         let fault_limit = self.tables.borrow().committee.get_fault_limit();
+        let session_count =
+            samples.iter().filter(|it| matches!(it.direction, Direction::Inbound)).count();
+        self.blockage.handle_tick(!blocked_peers.is_empty(), session_count, fault_limit);
+        if self.blockage.take_total_blockage() {
+            for (index, driver) in &mut self.drivers {
+                driver.session.handle_blockage();
+                self.ready.insert_session(index, driver);
+            }
+        }
         transport.get_uplink().record_path_samples(&samples, fault_limit, lateness);
     }
 }

@@ -35,6 +35,8 @@ pub(in crate::transport) struct SessionDriver {
     pub(super) is_ready: bool,
     /// Unset from the send queue's last empty result until the next wake-up.
     pub(super) may_have_frames: bool,
+    /// When the frames that wait for a next one need a turn.
+    pub(super) flush_deadline: Option<Instant>,
     /// It ends the link's task.
     pub(super) error: Option<io::Error>,
     pub(super) link_waker: Option<Waker>,
@@ -99,6 +101,7 @@ impl SessionDriver {
             channel,
             is_ready: false,
             may_have_frames: true,
+            flush_deadline: None,
             error: None,
             link_waker: None,
             waker,
@@ -271,10 +274,14 @@ impl SessionDriver {
         }
         let max_bytes = self.session.get_max_chunk_bytes().min(round.uplink.get_quantum_bytes());
         let capacity = self.session.has_capacity().then_some(max_bytes);
+        self.flush_deadline = None;
         match self.peer.get_queue(self.channel).take_next_chunk(capacity, &mut round.buffers.parts)
         {
             ChunkStep::Empty => self.may_have_frames = false,
             ChunkStep::WindowFull => {}
+            ChunkStep::WaitUntil(deadline) => {
+                (self.may_have_frames, self.flush_deadline) = (false, Some(deadline))
+            }
             ChunkStep::ReportRecovery => {
                 if let Some(peer) = self.peer.find_recipient(self.channel) {
                     round.handler.handle_connected(peer, self.channel);

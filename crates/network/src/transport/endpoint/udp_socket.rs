@@ -91,10 +91,11 @@ impl SharedSocket {
         !self.backlog.is_empty()
     }
 
-    pub fn send_datagrams(&mut self, destination: SocketAddr, datagrams: &Datagrams) {
+    /// `bytes` is the concatenation of datagrams with `lengths`.
+    pub fn send_datagrams(&mut self, destination: SocketAddr, bytes: &[u8], lengths: &[usize]) {
         let refused = match self.has_backlog() {
-            true => Some(datagrams.clone()),
-            false => self.write_datagrams(destination, datagrams),
+            true => Some(Datagrams { bytes: bytes.into(), lengths: lengths.into() }),
+            false => self.write_datagrams(destination, bytes, lengths),
         };
         self.backlog.extend(refused.map(|datagrams| (destination, datagrams)));
     }
@@ -105,7 +106,9 @@ impl SharedSocket {
         while self.can_flush(context)
             && let Some((destination, datagrams)) = self.backlog.pop_front()
         {
-            if let Some(refused) = self.write_datagrams(destination, &datagrams) {
+            if let Some(refused) =
+                self.write_datagrams(destination, &datagrams.bytes, &datagrams.lengths)
+            {
                 self.backlog.push_front((destination, refused));
             }
         }
@@ -121,9 +124,13 @@ impl SharedSocket {
     }
 
     /// Returns the datagrams for which the socket's buffer had no room.
-    fn write_datagrams(&self, destination: SocketAddr, datagrams: &Datagrams) -> Option<Datagrams> {
+    fn write_datagrams(
+        &self,
+        destination: SocketAddr,
+        mut bytes: &[u8],
+        mut lengths: &[usize],
+    ) -> Option<Datagrams> {
         let (socket, state) = self.bound.as_ref()?;
-        let (mut lengths, mut bytes) = (&datagrams.lengths[..], &datagrams.bytes[..]);
         while let Some(&segment_bytes) = lengths.first() {
             // The datagrams of one write have one length, except for a shorter last one.
             let equal_count = lengths.iter().take_while(|&&it| it == segment_bytes).count();
@@ -178,11 +185,11 @@ mod tests {
         let receiver = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let destination = receiver.local_addr().unwrap();
         let mut socket = SharedSocket::new("127.0.0.1:0".parse().ok());
-        let build_datagram = |byte| Datagrams { bytes: vec![byte], lengths: vec![1].into() };
-        socket.backlog.push_back((destination, build_datagram(0)));
-        socket.send_datagrams(destination, &build_datagram(1));
+        let datagrams = Datagrams { bytes: vec![0], lengths: vec![1].into() };
+        socket.backlog.push_back((destination, datagrams));
+        socket.send_datagrams(destination, &[1], &[1]);
         poll_fn(|it| if socket.flush_backlog(it) { Poll::Ready(()) } else { Poll::Pending }).await;
-        socket.send_datagrams(destination, &build_datagram(2));
+        socket.send_datagrams(destination, &[2], &[1]);
         for expected in 0..3 {
             let mut buffer = [u8::MAX];
             receiver.recv(&mut buffer).await.unwrap();
