@@ -137,6 +137,11 @@ impl Session {
         self.sender.set_announces_every_chunk(is_enabled);
     }
 
+    /// Changes [`SessionOptions::mtu`], and probes the path again.
+    pub fn set_mtu(&mut self, mtu: usize) {
+        self.sender.set_mtu(mtu);
+    }
+
     /// Sets the time, from any origin, at which the next datagrams leave or arrive.
     pub fn set_time(&mut self, now: Duration) {
         self.receiver.meter.set_time(now);
@@ -236,6 +241,11 @@ impl Session {
     /// Queues a [`Record::Standby`].
     pub fn announce_standby(&mut self, is_standby: bool) {
         self.unsent_standby = Some(is_standby);
+    }
+
+    /// Returns whether [`Session::take_peer_standby`] or [`Session::take_announcement`] may have a result.
+    pub fn has_peer_event(&self) -> bool {
+        self.unread_peer_standby.is_some() || self.receiver.has_new_announcement
     }
 
     /// Returns the value of the peer's last [`Record::Standby`], if that is new since the last call.

@@ -45,7 +45,7 @@ pub(super) struct Receiver {
     announced_count: u64,
     announced_count_at_tick: u64,
     checked_count: u64,
-    has_new_announcement: bool,
+    pub has_new_announcement: bool,
     blockage_report: Option<Record>,
     /// The remaining ticks of [`OVERFLOW_TICK_COUNT`].
     overflow_tick_count: u32,

@@ -146,6 +146,11 @@ impl Sender {
         self.options.announces_every_chunk = is_enabled;
     }
 
+    pub fn set_mtu(&mut self, mtu: usize) {
+        (self.options.mtu, self.is_mtu_uncertain) = (mtu, true);
+        self.probe_attempt += 1;
+    }
+
     pub fn queue_status_packet(&mut self, feedback: Feedback) {
         let header = PacketHeader::Status { feedback, sent_count: self.get_next_sequence() };
         self.pending_datagrams.append_packet(header, &[]);

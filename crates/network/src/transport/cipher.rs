@@ -1,9 +1,11 @@
 //! Authenticated encryption of datagrams, with secrets exported from the link's TLS connection.
+//!
+//! It uses `ring`, because `aws-lc` has no vector AES for processors without AVX-512.
 
 use std::io;
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use aws_lc_rs::hkdf::{HKDF_SHA256, Prk};
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ring::hkdf::{HKDF_SHA256, Prk};
 use tokio_rustls::TlsStream;
 
 use super::handshake::PeerStream;

@@ -8,9 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::Either;
-use futures::stream::FuturesUnordered;
 use kiravale_types::Committee;
 use parking_lot::Mutex;
 use socket2::{SockRef, Socket};
@@ -85,12 +83,6 @@ pub(super) async fn run_keepalive_timer(transport: Transport) {
     }
 }
 
-/// Polls `future` only after its own waker has fired. A link's task wakes for every record, and would
-/// otherwise take cache misses in the state of each idle branch.
-pub(super) async fn isolate_wakeups<F: Future>(future: F) -> F::Output {
-    FuturesUnordered::from_iter([future]).next().await.expect("the set holds one future")
-}
-
 impl<H: FrameHandler> Link<H> {
     /// Returns when the link is closed.
     pub(super) async fn run(self) {
@@ -116,7 +108,7 @@ impl<H: FrameHandler> Link<H> {
             };
             tokio::select! {
                 biased;
-                () = isolate_wakeups(end) => {}
+                () = end => {}
                 () = self.run_dialer(&address), if is_dialer => {}
                 () = self.run_acceptor(&connections), if !is_dialer => {}
             }
@@ -210,11 +202,11 @@ impl<H: FrameHandler> Link<H> {
         let mut stream = connections.receive_value().await;
         loop {
             let next_accept_time = Instant::now() + MIN_ACCEPT_INTERVAL;
-            let mut replacement = pin!(isolate_wakeups(async {
+            let mut replacement = pin!(async {
                 let stream = connections.receive_value().await;
                 sleep_until(next_accept_time).await;
                 stream
-            }));
+            });
             stream = tokio::select! {
                 biased;
                 stream = &mut replacement => stream,
@@ -237,32 +229,35 @@ impl<H: FrameHandler> Link<H> {
             SessionSetup::new(&stream, round_trip).map(Either::Left)
         };
         // `reader` outlives `queue`, so the link counts as disconnected before the socket closes.
-        let (mut reader, writer) = tokio::io::split(stream);
+        let mut reader = None;
         let queue = self.peer.get_queue(channel).open();
         tracing::debug!(%peer, ?channel, "link connected");
         let transfer = async {
             match setup {
-                Ok(Either::Left(setup)) => {
-                    self.run_session(setup, &mut reader, writer, &queue).await
-                }
+                Ok(Either::Left(setup)) => self.run_session(setup, stream, &queue).await,
                 Err(error) => Err(error),
                 // The writer goes first: the reader may use up the task's cooperative budget.
-                Ok(Either::Right(socket)) => tokio::select! {
-                    biased;
-                    result = self.write_frames(writer, &queue, &committee, peer_set_number) => result,
-                    result = async {
+                Ok(Either::Right(socket)) => {
+                    let (read_half, writer) = tokio::io::split(stream);
+                    let reader = reader.insert(read_half);
+                    let read = async {
                         let exchange = self.transport.get_set_exchange();
                         let changes =
-                            exchange.receive_changes(&mut reader, committee.clone(), peer_set_number);
+                            exchange.receive_changes(reader, committee.clone(), peer_set_number);
                         timeout(scale_timeout(MIN_EXCHANGE_TIMEOUT, round_trip), changes).await??;
-                        self.read_frames(&mut reader, &socket, round_trip).await
-                    } => result,
-                },
+                        self.read_frames(reader, &socket, round_trip).await
+                    };
+                    tokio::select! {
+                        biased;
+                        result = self.write_frames(writer, &queue, &committee, peer_set_number) => result,
+                        result = read => result,
+                    }
+                }
             }
         };
         let Err(error) = tokio::select! {
             biased;
-            result = isolate_wakeups(self.report_connection()) => result,
+            result = self.report_connection() => result,
             result = transfer => result,
         };
         self.report_event(H::handle_disconnected);
@@ -275,8 +270,9 @@ impl<H: FrameHandler> Link<H> {
 
     /// Fails once a new handshake shows that the path works while the session stays silent. After a
     /// loss, TCP would wait for a multiple of its past round trip.
-    pub(super) async fn detect_stall(&self, handle: &SessionHandle<'_>) -> io::Result<Infallible> {
-        let get_silence = || handle.update_driver(|driver| driver.session.get_silence());
+    pub(super) async fn detect_stall(&self, handle: &SessionHandle) -> io::Result<Infallible> {
+        let get_silence =
+            || handle.access_driver(|driver| driver.session.get_silence()).unwrap_or_default();
         loop {
             handle
                 .wait_for(|it| (it.session.get_silence() >= REPLACEMENT_DELAY).then_some(()))
@@ -373,9 +369,9 @@ impl<H: FrameHandler> Link<H> {
         loop {
             let mut frames = Vec::new();
             tokio::select! {
-                            biased;
-                            result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
-                                *silence.lock() = Duration::ZERO;
+                biased;
+                result = poll_fn(|context| reader.poll_frames(context, &mut frames)) => {
+                    *silence.lock() = Duration::ZERO;
                     if let Ok(read_bytes) = result {
                         self.transport.get_uplink().record_stream_input(read_bytes);
                     }
@@ -385,19 +381,21 @@ impl<H: FrameHandler> Link<H> {
                     if std::mem::take(&mut is_suspended) {
                         timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
                     }
-                                if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
-                                    idle_count.store(0, Ordering::Relaxed);
-                                }
-                                if std::mem::take(&mut has_user_timeout) {
-                                    set_user_timeout(socket, None)?;
-                                }
-            if !frames.is_empty() && let Some(peer) = self.peer.find_sender(self.channel) { self.handler.handle_frames(peer, self.channel, frames).await; }
-                                if result? >= READ_BUDGET_BYTES {
-                                    tokio::task::yield_now().await;
-                                }
-                            }
-                            result = &mut measurements => return result,
-                            () = keepalive.wait_until_expected(), if is_suspended => {
+                    if result.as_ref().is_ok_and(|&it| it >= MIN_DOWNLOAD_READ_BYTES) {
+                        idle_count.store(0, Ordering::Relaxed);
+                    }
+                    if std::mem::take(&mut has_user_timeout) {
+                        set_user_timeout(socket, None)?;
+                    }
+                    if !frames.is_empty() && let Some(peer) = self.peer.find_sender(self.channel) {
+                        self.handler.handle_frames(peer, self.channel, frames).await;
+                    }
+                    if result? >= READ_BUDGET_BYTES {
+                        tokio::task::yield_now().await;
+                    }
+                }
+                result = &mut measurements => return result,
+                () = keepalive.wait_until_expected(), if is_suspended => {
                     if !control.is_connected() {
                         return Err(io::Error::new(io::ErrorKind::TimedOut, "no control connection"));
                     }
@@ -411,25 +409,25 @@ impl<H: FrameHandler> Link<H> {
                     if is_suspended {
                         continue;
                     }
-                                *silence.lock() += KEEPALIVE_INTERVAL;
-                                let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
-                                let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
-                                // Loss can stall TCP for seconds, and a failure discards the responses in flight.
-                                // That is worth the wait only while other connections keep the download going.
-                                            let has_path_worked = control.get_connection_age() >= Some(silence);
-                                let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
-                                let may_wait = has_path_worked && idle_time < silence_timeout;
-                                if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {
-                                    return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
-                                }
-                                // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.
-                                if !has_user_timeout && silence + KEEPALIVE_INTERVAL >= silence_timeout {
-                                    set_user_timeout(socket, Some(silence_timeout))?;
-                                    has_user_timeout = true;
-                                }
-                                timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
-                            }
-                        }
+                    *silence.lock() += KEEPALIVE_INTERVAL;
+                    let (silence, round_trip) = (*silence.lock(), *lowest_round_trip.lock());
+                    let silence_timeout = scale_timeout(MIN_SILENCE_TIMEOUT, round_trip);
+                    // Loss can stall TCP for seconds, and a failure discards the responses in flight.
+                    // That is worth the wait only while other connections keep the download going.
+                    let has_path_worked = control.get_connection_age() >= Some(silence);
+                    let idle_time = idle_count.load(Ordering::Relaxed) * KEEPALIVE_INTERVAL;
+                    let may_wait = has_path_worked && idle_time < silence_timeout;
+                    if silence >= silence_timeout && (!may_wait || silence >= MAX_ROUND_TRIP) {
+                        return Err(io::Error::new(io::ErrorKind::TimedOut, "no keepalive"));
+                    }
+                    // In such a stall the peer still acknowledges keepalives, and on a dead flow it does not.
+                    if !has_user_timeout && silence + KEEPALIVE_INTERVAL >= silence_timeout {
+                        set_user_timeout(socket, Some(silence_timeout))?;
+                        has_user_timeout = true;
+                    }
+                    timer.as_mut().reset(Instant::now() + KEEPALIVE_INTERVAL);
+                }
+            }
         }
     }
 }

@@ -90,7 +90,7 @@ impl Transport {
     }
 }
 
-fn propagate_panic(error: JoinError) {
+pub(super) fn propagate_panic(error: JoinError) {
     if let Ok(panic) = error.try_into_panic() {
         std::panic::resume_unwind(panic);
     }

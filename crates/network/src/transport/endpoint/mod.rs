@@ -1,19 +1,19 @@
 //! The event loop of all sessions.
 //!
 //! One task receives, delivers and sends for every control and lane link, under one lock. A packet
-//! thus touches only its session's state, and wakes no other task (`journal/event-loop.md`). The task
-//! of a link serves only its TCP connection, through a [`SessionHandle`].
+//! thus touches only its session's state, and wakes no other task (`journal/event-loop.md`). The tasks
+//! of a link serve only its TCP connection, through a [`SessionHandle`].
 
 mod blockage;
 mod datagram_io;
 #[cfg(feature = "fault-injection")]
 mod emulated;
+mod handle;
 mod ready_queue;
 mod session_driver;
 mod udp_socket;
 
 use std::future::poll_fn;
-use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
@@ -36,6 +36,7 @@ use crate::timer::Timer;
 use crate::uplink::Direction;
 use blockage::BlockageDetector;
 use datagram_io::DatagramIo;
+pub(super) use handle::{SessionHandle, SessionRegistration};
 use ready_queue::{ReadyQueue, WakeQueue};
 pub(super) use session_driver::SessionDriver;
 use session_driver::{Buffers, Round};
@@ -45,13 +46,6 @@ use session_driver::{Buffers, Round};
 pub(super) struct Endpoint {
     sessions: Arc<Mutex<Sessions>>,
     wake_queue: Arc<WakeQueue>,
-}
-
-/// Dropping it removes the session from its endpoint.
-pub(super) struct SessionHandle<'a> {
-    endpoint: &'a Endpoint,
-    index: usize,
-    id: SessionId,
 }
 
 struct Sessions {
@@ -85,7 +79,7 @@ impl Endpoint {
         setup: SessionSetup,
         peer: Arc<PeerLink>,
         channel: Channel,
-    ) -> SessionHandle<'_> {
+    ) -> SessionRegistration {
         let (sessions, id) = (&mut *self.sessions.lock(), setup.opener.get_id());
         let index = sessions.drivers.vacant_key();
         let waker = self.wake_queue.create_waker(index);
@@ -93,7 +87,7 @@ impl Endpoint {
         sessions.drivers.insert(SessionDriver::new(session, setup, peer, channel, waker));
         sessions.indexes.insert(id, index);
         self.wake_queue.wake_session(index);
-        SessionHandle { endpoint: self, index, id }
+        SessionRegistration(SessionHandle { endpoint: self.clone(), index, id })
     }
 
     /// Binds `address` for UDP, and serves the sessions. Until the bind succeeds, they use TCP.
@@ -233,41 +227,5 @@ impl Sessions {
             }
         }
         transport.get_uplink().record_path_samples(&samples, fault_limit, lateness);
-    }
-}
-
-impl SessionHandle<'_> {
-    /// Applies `update`, and wakes the event loop if that has created work for it.
-    pub fn update_driver<T>(&self, update: impl FnOnce(&mut SessionDriver) -> T) -> T {
-        let driver = &mut self.endpoint.sessions.lock().drivers[self.index];
-        let result = update(driver);
-        if driver.has_work() {
-            self.endpoint.wake_queue.wake_session(self.index);
-        }
-        result
-    }
-
-    /// Waits until `take` returns a value, or the session fails. Only the link's task may call it.
-    pub async fn wait_for<T>(
-        &self,
-        mut take: impl FnMut(&mut SessionDriver) -> Option<T>,
-    ) -> io::Result<T> {
-        poll_fn(|context| {
-            let driver = &mut self.endpoint.sessions.lock().drivers[self.index];
-            if let Some(error) = driver.error.take() {
-                return Poll::Ready(Err(error));
-            }
-            driver.link_waker.get_or_insert_with(|| context.waker().clone());
-            take(driver).map_or(Poll::Pending, |value| Poll::Ready(Ok(value)))
-        })
-        .await
-    }
-}
-
-impl Drop for SessionHandle<'_> {
-    fn drop(&mut self) {
-        let mut sessions = self.endpoint.sessions.lock();
-        sessions.indexes.remove(&self.id);
-        let _driver = sessions.drivers.remove(self.index);
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::task::{Context, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use tokio_util::sync::ReusableBoxFuture;
 use tracing::Span;
 
 use super::datagram_io::DatagramIo;
-use crate::session::{Datagrams, Session};
+use crate::session::{Datagrams, ETHERNET_MTU, Record, Session};
 use crate::transport::cipher::{Opener, Sealer};
 use crate::transport::connection::REPLACEMENT_DELAY;
 use crate::transport::directory::PeerLink;
@@ -25,6 +25,9 @@ use crate::transport::send_queue::{ChunkInfo, ChunkStep};
 use crate::transport::session_link::SessionSetup;
 use crate::uplink::{Direction, PathSample, TrafficClass, TurnRequest, Uplink, add_tcp_headers};
 use crate::{Channel, FrameHandler, Peer};
+
+/// A shorter chunk would use no longer datagrams on a path with a larger MTU.
+const MIN_JUMBO_CHUNK_BYTES: usize = 11_000;
 
 pub(in crate::transport) struct SessionDriver {
     pub session: Session,
@@ -40,6 +43,7 @@ pub(in crate::transport) struct SessionDriver {
     /// It ends the link's task.
     pub(super) error: Option<io::Error>,
     pub(super) link_waker: Option<Waker>,
+    writer_waker: Option<Waker>,
     /// Gives this session a turn in the event loop.
     waker: Waker,
     sealer: Sealer,
@@ -49,6 +53,8 @@ pub(in crate::transport) struct SessionDriver {
     /// The dialer starts with the address that it dialed. The acceptor learns the port from the
     /// dialer's datagrams, which also works through network address translation.
     destination: Option<SocketAddr>,
+    /// An MTU above [`ETHERNET_MTU`]. Its probes take 63 KB, so they wait for a chunk that needs it.
+    unprobed_mtu: Option<usize>,
     /// Copies of [`PeerLink::get_member`], [`PeerLink::find_sender`] and `PeerLink::uses_datagrams`.
     member: MemberId,
     sender: Option<Peer>,
@@ -104,11 +110,13 @@ impl SessionDriver {
             flush_deadline: None,
             error: None,
             link_waker: None,
+            writer_waker: None,
             waker,
             sealer: setup.sealer,
             opener: setup.opener,
             peer_ip: setup.peer_address.ip().to_canonical(),
             destination: setup.is_dialer.then_some(setup.peer_address),
+            unprobed_mtu: Some(setup.mtu).filter(|&mtu| mtu > ETHERNET_MTU),
             member: peer.get_member(),
             sender: peer.find_sender(channel),
             uses_datagrams: false,
@@ -126,6 +134,24 @@ impl SessionDriver {
         self.span.in_scope(|| self.session.handle_record(record))?;
         self.publish_path(self.session.is_using_datagrams());
         Ok(())
+    }
+
+    /// Returns the next record for the TCP connection, and how many of its bytes are resent.
+    pub fn poll_record(&mut self, context: &Context<'_>) -> Poll<(Record, usize)> {
+        let Some(record) = self.session.poll_record() else {
+            self.writer_waker.get_or_insert_with(|| context.waker().clone());
+            return Poll::Pending;
+        };
+        Poll::Ready((record, self.session.take_resent_bytes()))
+    }
+
+    pub(super) fn wake_link_tasks(&mut self) {
+        if self.session.has_record() {
+            self.writer_waker.take().into_iter().for_each(Waker::wake);
+        }
+        if self.has_link_work() {
+            self.link_waker.take().into_iter().for_each(Waker::wake);
+        }
     }
 
     /// Returns whether a turn would make progress that no waker reports.
@@ -206,9 +232,7 @@ impl SessionDriver {
             }
         }
         self.publish_path(self.session.is_using_datagrams());
-        if self.has_link_work() {
-            self.link_waker.take().into_iter().for_each(Waker::wake);
-        }
+        self.wake_link_tasks();
         self.error.is_none() && if can_write { self.has_work() } else { self.has_input() }
     }
 
@@ -227,7 +251,7 @@ impl SessionDriver {
 
     fn has_link_work(&self) -> bool {
         self.error.is_some()
-            || self.session.has_record()
+            || self.session.has_peer_event()
             || self.session.is_padding_due()
             || self.session.get_silence() >= REPLACEMENT_DELAY
     }
@@ -338,6 +362,10 @@ impl SessionDriver {
         let is_unordered = self.channel == Channel::Lane && info.has_whole_frames;
         self.session.set_time(now - round.clock_origin);
         self.session.send_chunk(parts.drain(..), is_unordered, datagrams);
+        let needs_mtu = info.chunk_bytes >= MIN_JUMBO_CHUNK_BYTES && !datagrams.is_empty();
+        if let Some(mtu) = self.unprobed_mtu.take_if(|_| needs_mtu) {
+            self.session.set_mtu(mtu);
+        }
         let wire_bytes = match datagrams.is_empty() {
             true => add_tcp_headers(info.chunk_bytes),
             false => datagrams.get_wire_bytes(),
