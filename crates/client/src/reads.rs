@@ -108,6 +108,17 @@ impl Reader {
         self.retry_until_proven(&self.read_permits, None, read, is_proven).await
     }
 
+    /// Like [`Self::read_until_proven`], for one of many reads whose first answer is large. Either of
+    /// the two preferred validators gives that answer, so that their read budgets add up.
+    pub async fn spread_until_proven<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        read: impl Fn(ValidatorClient) -> F,
+        is_proven: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let first = self.order_validators().into_iter().nth(rand::random_range(0..2)).filter(|_| self.replica.is_none());
+        self.retry_until_proven(&self.read_permits, first, read, is_proven).await
+    }
+
     async fn retry_until_proven<T, F: Future<Output = Result<T, Error>>>(
         &self,
         permits: &Semaphore,

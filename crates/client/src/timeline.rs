@@ -126,11 +126,11 @@ impl Reader {
         end: Option<Position>,
     ) -> BoxStream<'static, Result<Timeline, Error>> {
         let opening = async move {
-            let first_page = run_in_task(self.clone().read_page(query.clone(), start, end)).await?;
+            let first_page = run_in_task(self.clone().read_page(query.clone(), start, end, true)).await?;
             let newest_head = self.pool.identity.consortium.get_newest_head();
             let end = end.unwrap_or(Position(newest_head.map_or(0, |it| it.header.entry_count)));
             let pipeline = PagePipeline::new(start..end, &first_page, move |range| {
-                run_in_task(self.clone().read_page(query.clone(), range.start, Some(range.end)))
+                run_in_task(self.clone().read_page(query.clone(), range.start, Some(range.end), false))
                     .boxed()
             });
             let pages = stream::try_unfold(pipeline, |mut pipeline| async move {
@@ -147,6 +147,7 @@ impl Reader {
         query: SearchQuery,
         start: Position,
         end: Option<Position>,
+        is_first_page: bool,
     ) -> Result<Timeline, Error> {
         let (query, page) = (&query, &Mutex::new(Page { end, ..Page::default() }));
         let read = |client: ValidatorClient| async move {
@@ -155,7 +156,10 @@ impl Reader {
             page.lock().add_answer(client, answer);
             Ok(())
         };
-        self.read_until_proven(read, |()| false).await?;
+        match is_first_page {
+            true => self.read_until_proven(read, |()| false).await?,
+            false => self.spread_until_proven(read, |()| false).await?,
+        }
         let Page { entries, end, answers } = std::mem::take(&mut *page.lock());
         let reports = answers.into_iter().filter_map(|(client, answer)| {
             let mut searched = entries.range(..answer.timeline.end);
