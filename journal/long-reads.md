@@ -13,7 +13,9 @@
 
 With both, 99,438 of 1.5 million records with 512-byte payloads took 1.91, 1.76 and 1.89 s, and 3.8 s with `--json`, on ten cores of a heavily loaded machine.
 The two changes were not measured apart, nor alternately with the old code. That misses the target of 1.5 s. One validator's read budget alone needs 1.4 s for those bytes,
-so the next step is to alternate the validator that sends the entries. Reruns of imports were not timed.
+so either of two validators now sends each page's entries. For 100,000 of 1.09 million records, under similar load, that alone changed 2.45 to 2.86 s into 1.91 to 2.41.
+A runtime with several threads then gave 1.79 to 1.86 s, which still misses the target. The remaining limit was not found. Reruns of imports were not timed.
+A filtered subscription skipped those 1.09 million records in 3.67, 3.90 and 3.90 s.
 
 ## The trade index at peak load (U6)
 

@@ -162,7 +162,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::TrustAnchor(arguments) => trust::print_trust_anchor(&arguments),
         Command::LedgerId(arguments) => trust::print_ledger_id(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
-        Command::Timeline(arguments) => run_async(timeline::print_timeline(&arguments)),
+        Command::Timeline(arguments) => run_parallel(timeline::print_timeline(&arguments)),
         Command::Stream(arguments) => run_async(stream::print_stream(&arguments)),
         Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),
         Command::Audit(arguments) => audit::run_audit(&arguments),

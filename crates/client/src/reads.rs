@@ -115,7 +115,11 @@ impl Reader {
         read: impl Fn(ValidatorClient) -> F,
         is_proven: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        let first = self.order_validators().into_iter().nth(rand::random_range(0..2)).filter(|_| self.replica.is_none());
+        let first = self
+            .order_validators()
+            .into_iter()
+            .nth(rand::random_range(0..2))
+            .filter(|_| self.replica.is_none());
         self.retry_until_proven(&self.read_permits, first, read, is_proven).await
     }
 

@@ -126,12 +126,18 @@ impl Reader {
         end: Option<Position>,
     ) -> BoxStream<'static, Result<Timeline, Error>> {
         let opening = async move {
-            let first_page = run_in_task(self.clone().read_page(query.clone(), start, end, true)).await?;
+            let first_page =
+                run_in_task(self.clone().read_page(query.clone(), start, end, true)).await?;
             let newest_head = self.pool.identity.consortium.get_newest_head();
             let end = end.unwrap_or(Position(newest_head.map_or(0, |it| it.header.entry_count)));
             let pipeline = PagePipeline::new(start..end, &first_page, move |range| {
-                run_in_task(self.clone().read_page(query.clone(), range.start, Some(range.end), false))
-                    .boxed()
+                run_in_task(self.clone().read_page(
+                    query.clone(),
+                    range.start,
+                    Some(range.end),
+                    false,
+                ))
+                .boxed()
             });
             let pages = stream::try_unfold(pipeline, |mut pipeline| async move {
                 Ok(pipeline.receive_page().await?.map(|page| (page, pipeline)))
