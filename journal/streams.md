@@ -58,7 +58,8 @@ One run each, on 10 cores of a machine and a disk that builds shared, so the lat
 A look-up in that last run decoded all 36 states of its page, and now decodes one; that gain is not measured. Cold look-ups still run one by one on the builder's
 thread. The next step would be to start them when a batch arrives. `peak_streams.toml` has no result, because its only run filled the disk.
 
-## Not built
+## Reassignment
 
-A quorum cannot reassign a stream yet. Action 18 would make a governance entry a version, which has no place for the previous position.
-The simpler design is a grant in the registry, with which an ordinary record of the new writer passes the writer check.
+The plan made the last approval a version of the stream. A governance entry has no outcome, so proofs, imports and the linked history would each
+have needed a second kind of version. The approval instead stores a grant in the registry, and an ordinary record of a new writer makes the version.
+Until then the stream shows its old writers, who can no longer update it.

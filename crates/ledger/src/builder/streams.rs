@@ -48,13 +48,18 @@ impl<'a> StreamEvaluator<'a> {
         request: &Request,
         writer: MemberId,
         position: Position,
+        registry: &Registry,
         index: &impl RequestIndex,
     ) -> io::Result<Request> {
         let (mut updates, mut next_states) = (Vec::with_capacity(1), Vec::with_capacity(1));
         for (update_index, update) in (0..).zip(request.iter_updates()) {
             let id = update.compute_stream_id(self.committee.get_ledger_id());
             let state = self.find_state(&id, index)?;
-            match update.check_conditions(writer, state.as_ref()) {
+            let result = match registry.get_stream_grant(&id) {
+                Some(grant) => grant.check_conditions(&update, writer, state.as_ref()),
+                None => update.check_conditions(writer, state.as_ref()),
+            };
+            match result {
                 Ok(effect) => {
                     next_states.push((id, effect.build_state(&update, writer, position)));
                     updates.push(effect);

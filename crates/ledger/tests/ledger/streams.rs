@@ -7,9 +7,11 @@ use std::sync::Arc;
 
 use kiravale_ledger::{Ledger, LedgerBlock, RequestIndex, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::stream::{StreamCondition, StreamKey, StreamUpdate, Writers};
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
+use kiravale_types::stream::{StreamCondition, StreamGrant, StreamKey, StreamUpdate, Writers};
 use kiravale_types::{
     Batch, BatchHeader, EntryKind, MemberId, Position, Request, RequestContent, RequestId,
+    StreamVersion,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -281,4 +283,39 @@ fn each_lane_wins_half_of_its_races_against_any_other() {
         }
     }
     assert_eq!(win_counts, [[0, 6, 6], [6, 0, 6], [6, 6, 0]]);
+}
+
+#[test]
+fn a_quorum_reassigns_a_stream_once() {
+    let writers = Writers::from_names(["member-1"]);
+    let grant = StreamGrant {
+        expected_version: StreamVersion(1),
+        writers: writers.resolve_names(&CONSORTIUM.committee).unwrap(),
+    };
+    let action =
+        GovernanceAction::ReassignStream { stream_id: resolve_name("title").get_id(), grant };
+    let approval = GovernanceEntry::Approve(Proposal::compute_id(Position(0), &action));
+    let sign_entry = |index: usize, entry| {
+        CONSORTIUM.sign_governance_entry(&CONSORTIUM.governance_keys[index], 0, entry)
+    };
+    let (append, claim) =
+        ([StreamUpdate::new("title")], [StreamUpdate::new("title").with_writers(writers)]);
+    let (mut test, proposal) = (TestLedger::new(0), GovernanceEntry::Propose(action));
+    let requests = [
+        sign_entry(0, &proposal),
+        sign_updates(0, 1, &append),
+        sign_entry(1, &approval),
+        sign_updates(1, 2, &claim),
+        sign_entry(2, &approval),
+    ];
+    assert_eq!(commit_requests(&mut test, &requests).entries[3].get_kind(), EntryKind::Rejection);
+    test.commit_blocks(30);
+    test = test.reopen_ledger();
+    let attempts =
+        [(0, &append), (2, &claim), (1, &append), (1, &claim), (0, &append), (1, &append)];
+    let requests =
+        (3..).zip(attempts).map(|(number, (client, it))| sign_updates(client, number, it));
+    let block = commit_requests(&mut test, &Vec::from_iter(requests));
+    let results = Vec::from_iter(block.entries.iter().map(|it| it.get_rejection().is_none()));
+    assert_eq!(results, [false, false, false, true, false, true]);
 }

@@ -136,6 +136,12 @@ pub enum GovernanceAction {
         public_key: PublicKey,
         label: String,
     },
+    /// See [`crate::stream::StreamGrant`].
+    ReassignStream {
+        stream_id: crate::stream::StreamId,
+        #[serde(flatten)]
+        grant: crate::stream::StreamGrant,
+    },
 }
 
 /// A key with its holder's consent to its registration by one member. Without that proof, a member

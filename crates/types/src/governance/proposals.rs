@@ -57,6 +57,7 @@ impl GovernanceAction {
             Self::AddValidator { .. }
             | Self::AddValidatorWithoutProof { .. }
             | Self::ActivateProtocol { .. }
+            | Self::ReassignStream { .. }
             | Self::AddAuditor { .. } => None,
         }
     }

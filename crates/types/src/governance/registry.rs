@@ -13,6 +13,7 @@ use super::member_proof::ProofIndex;
 use super::{DamageSummary, Proposal, ProtocolState, SetMember, ValidatorKeys};
 use crate::limits::MAX_VALIDATOR_COUNT;
 use crate::quota::QuotaSettings;
+use crate::stream::{StreamGrant, StreamId};
 use crate::{
     Genesis, Height, Position, PublicKey, RequestKey, Timestamp, ValidatorIndex, ValidatorSet,
 };
@@ -36,6 +37,8 @@ pub struct Registry {
     /// By member name.
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
     pub(super) protocol: ProtocolState,
+    /// The last one of each stream.
+    pub(super) stream_grants: Arc<BTreeMap<StreamId, StreamGrant>>,
     pub(super) quotas: QuotaSettings,
     pub(super) encryption_keys: EncryptionKeys,
     pub(super) client_labels: Arc<BTreeMap<PublicKey, String>>,
@@ -183,6 +186,7 @@ impl Registry {
             proof_index: ProofIndex::default(),
             damage_summaries: BTreeMap::new(),
             quotas: QuotaSettings::default(),
+            stream_grants: Arc::default(),
             protocol: ProtocolState::default(),
             encryption_keys: EncryptionKeys::default(),
             client_labels: Arc::default(),
@@ -202,6 +206,7 @@ impl Registry {
             proof_index: BorshDeserialize::deserialize_reader(reader)?,
             damage_summaries: BorshDeserialize::deserialize_reader(reader)?,
             quotas: QuotaSettings::default(),
+            stream_grants: Arc::default(),
             protocol: ProtocolState::default(),
             encryption_keys: EncryptionKeys::default(),
             client_labels: Arc::default(),
@@ -209,6 +214,11 @@ impl Registry {
         // No rule reads the last field of that format.
         Option::<Position>::deserialize_reader(reader)?;
         Ok(registry)
+    }
+
+    /// Returns the last reassignment of the stream `id` that a quorum has approved.
+    pub fn get_stream_grant(&self, id: &StreamId) -> Option<&StreamGrant> {
+        self.stream_grants.get(id)
     }
 
     /// Returns the number of the current validator set.

@@ -49,6 +49,11 @@ impl Registry {
                     | GovernanceAction::RegisterEncryptionKey { .. },
                 ),
             ) if rules <= RuleVersion::Third => Err(GovernanceError::Malformed),
+            Ok(GovernanceEntry::Propose(GovernanceAction::ReassignStream { .. }))
+                if rules <= RuleVersion::Third =>
+            {
+                Err(GovernanceError::Malformed)
+            }
             Ok(GovernanceEntry::Propose(action)) if !is_current => {
                 self.check_earlier_rules(&action, location)
             }

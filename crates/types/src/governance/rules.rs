@@ -328,6 +328,7 @@ impl Registry {
                     KeyHolder::Auditor(name) => self.find_auditor(name).map(drop),
                 }
             }
+            Action::ReassignStream { .. } => Ok(()),
             Action::RemoveAuditor { auditor } => self.find_auditor(auditor).map(drop),
             Action::SuspendAuditor { auditor } => {
                 require(!self.find_auditor(auditor)?.is_suspended, Error::AlreadySuspended)
@@ -368,6 +369,9 @@ impl Registry {
             }
             Action::LabelClient { public_key, label, .. } => {
                 Arc::make_mut(&mut self.client_labels).insert(public_key, label);
+            }
+            Action::ReassignStream { stream_id, grant } => {
+                Arc::make_mut(&mut self.stream_grants).insert(stream_id, grant);
             }
             Action::RevokeClient { public_key, .. } => self.revoke_key(&public_key),
             Action::ReplaceGovernanceKey { member, key } => {

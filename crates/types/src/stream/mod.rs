@@ -3,12 +3,14 @@
 //! A client resolves each [`StreamUpdate`] to an [`EnvelopeUpdate`], which it signs. The entry of that
 //! request has a [`StreamOutcome`], from which the next [`StreamState`] follows without a look-up.
 
+mod grant;
 mod name;
 mod outcome;
 mod proof;
 mod update;
 mod writers;
 
+pub use grant::StreamGrant;
 pub use name::{StreamKey, StreamUpdate, Writers};
 pub use outcome::{
     AppliedUpdate, AppliedUpdates, StreamCondition, StreamOutcome, StreamRejection, StreamState,
