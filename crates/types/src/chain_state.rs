@@ -8,6 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::compute_quorum;
 use crate::encoding::decode;
 use crate::evidence::Evidence;
 use crate::governance::{EntryLocation, PROTOCOL_VERSION, SetChange};
@@ -156,7 +157,7 @@ impl ChainState {
     /// Reads the state in a checkpoint of ledger format 3. Each field that it lacks gets the value
     /// that replaying its blocks gives.
     pub fn deserialize_format_3(reader: &mut impl io::Read) -> io::Result<Self> {
-        Ok(Self {
+        let mut state = Self {
             header: BorshDeserialize::deserialize_reader(reader)?,
             head: BorshDeserialize::deserialize_reader(reader)?,
             cut: BorshDeserialize::deserialize_reader(reader)?,
@@ -174,7 +175,11 @@ impl ChainState {
             registry: Arc::new(Registry::deserialize_format_3(reader)?),
             is_set_retired: BorshDeserialize::deserialize_reader(reader)?,
             storage_usage: StorageUsage::default(),
-        })
+        };
+        if state.is_set_retired {
+            state.clear_distant_marks();
+        }
+        Ok(state)
     }
 
     /// Returns the state after `block`, a child of this state's block whose entries are `entries`.
@@ -218,7 +223,7 @@ impl ChainState {
                     Arc::make_mut(&mut state.registry).apply_entry(entry, &location).ok()?;
                 }
                 EntryKind::SetChange => {
-                    state.apply_set_change(&decode(entry.get_payload()).ok()?)?
+                    state.apply_set_change(&decode(entry.get_payload()).ok()?, block)?
                 }
                 _ => {}
             }
@@ -233,11 +238,11 @@ impl ChainState {
         let previous_indexes = registry.start_next_set();
         let records = (0..).map(ValidatorIndex).zip(&previous_indexes).map(|(index, previous)| {
             let previous = previous.map(|previous| self.validators[previous.as_usize()]);
-            let mut record = ValidatorRecord { is_distant: false, ..previous.unwrap_or_default() };
+            let mut record = previous.unwrap_or_default();
             record.conduct.flag.iter_mut().for_each(|flag| flag.validator = index);
             record
         });
-        Self {
+        let mut state = Self {
             cut: self.cut.reorder_lanes(&previous_indexes),
             validators: records.collect(),
             // Other causes name a validator of the outgoing set.
@@ -245,7 +250,12 @@ impl ChainState {
             registry: Arc::new(registry),
             is_set_retired: false,
             ..self.clone()
+        };
+        let distant_count = state.validators.iter().filter(|record| record.is_distant).count();
+        if distant_count >= compute_quorum(state.validators.len()) {
+            state.clear_distant_marks();
         }
+        state
     }
 
     /// Returns the protocol of the current set, if this binary is too old to apply its blocks (G7).
@@ -259,13 +269,21 @@ impl ChainState {
         self.registry.get_role(key).filter(|_| !is_revoked)
     }
 
-    /// Returns whether only a planned stop (A4) or governance has ended the last optimistic epoch. Set
-    /// changes do not alter the result.
+    /// Returns whether only a planned stop (A4) or governance has ended the last optimistic epoch, and
+    /// no set change since has followed a flag or a Rejoin.
     pub fn is_epoch_planned(&self) -> bool {
         matches!(
             self.last_abort,
             Some(GOVERNANCE_ABORT | AbortCause::Complaints(ComplaintCause::PlannedStop(_)))
         )
+    }
+
+    /// Returns whether a validator is flagged, or has rejoined in this epoch.
+    pub fn has_flag_or_rejoin(&self) -> bool {
+        self.validators.iter().any(|record| {
+            record.conduct.flag.is_some()
+                || record.rejoin.is_some_and(|rejoin| rejoin.height >= self.epoch_start_height)
+        })
     }
 
     /// Returns the validators that the current optimistic epoch ignores (S6).
@@ -341,11 +359,18 @@ impl ChainState {
     }
 
     /// B8: the set is exactly the result of the governance entries.
-    fn apply_set_change(&mut self, change: &SetChange) -> Option<()> {
+    fn apply_set_change(&mut self, change: &SetChange, block: &Block) -> Option<()> {
         let is_expected = self.registry.is_set_change_due()
             && change.number == self.registry.get_set_number() + 1
             && change.validators == self.registry.compute_next_set();
         is_expected.then(|| {
+            // A replay of an earlier release's seal must reach the state in that release's checkpoint.
+            if !block.has_quotas() {
+                self.clear_distant_marks();
+            } else if self.has_flag_or_rejoin() {
+                // S1: the next set's state may show neither fault.
+                self.last_abort = None;
+            }
             self.seed = change.seed_proof.get_output();
             self.is_set_retired = true;
             // BFT epochs are even.
@@ -381,6 +406,10 @@ impl ChainState {
         conduct.conviction_count += 1;
         Arc::make_mut(&mut self.convictions).push(conviction);
         Some(())
+    }
+
+    fn clear_distant_marks(&mut self) {
+        self.validators.iter_mut().for_each(|record| record.is_distant = false);
     }
 
     fn start_epoch(&mut self, mode: Mode) {

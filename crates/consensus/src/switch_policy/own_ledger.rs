@@ -95,7 +95,7 @@ impl OwnLedger {
     /// Remembers the faults of a BFT epoch, because a set change removes their traces from the state.
     pub(super) fn record_faults(&mut self, committed: &ChainState) {
         self.has_seen_fault |= committed.mode == Mode::Bft
-            && (has_flag_or_rejoin(committed) || self.has_report() || self.has_check_failed);
+            && (committed.has_flag_or_rejoin() || self.has_report() || self.has_check_failed);
     }
 
     /// G4: the new set starts two epochs later, and needs no second whole re-read for the same abort.
@@ -128,7 +128,7 @@ impl OwnLedger {
             // A stalling sequencer can make its abort planned (A4). It gains nothing by that: without
             // the stall there would have been no abort, and so no check at all.
             is_whole: self.has_seen_fault
-                || has_flag_or_rejoin(committed)
+                || committed.has_flag_or_rejoin()
                 || !committed.is_epoch_planned() && self.continued_epoch != Some(committed.epoch),
         }
     }
@@ -186,11 +186,4 @@ impl OwnLedger {
         self.change_count += 1;
         self.report_at = Duration::ZERO;
     }
-}
-
-fn has_flag_or_rejoin(state: &ChainState) -> bool {
-    state.validators.iter().any(|record| {
-        record.conduct.flag.is_some()
-            || record.rejoin.is_some_and(|rejoin| rejoin.height >= state.epoch_start_height)
-    })
 }

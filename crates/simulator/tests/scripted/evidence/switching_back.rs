@@ -101,6 +101,29 @@ fn flag_within_a_planned_epoch_makes_every_validator_read_its_whole_ledger() {
     });
 }
 
+/// K500: the rotation removes the flag from the chain state, and the restart from the core's memory.
+#[test]
+fn restart_after_the_rotation_of_a_flagged_key_reads_the_whole_ledger() {
+    run_optimistic(|script| {
+        drop_matches(script, |_| true);
+        assert!(script.stop_node(0)?);
+        script.start_node(0)?;
+        script
+            .wait_until("all have re-read", |it| it.count_branch("ledger_reread_is_short") == 5)?;
+        convict_of_double_vote(script, 1)?;
+        let action = script.prepare_rotation(1);
+        crate::governance::pass_action(script, action, &[0])?;
+        crate::governance::wait_for_set(script, &[0, 1, 2, 3], 1)?;
+        assert!(script.stop_node(2)?);
+        let reread_count = script.count_branch("ledger_reread");
+        script.start_node(2)?;
+        script
+            .wait_until("node 2 re-reads", |it| it.count_branch("ledger_reread") > reread_count)?;
+        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
+        Ok(())
+    });
+}
+
 /// S1: the epoch's own re-read has ended before the flag.
 #[test]
 fn flag_within_a_bft_epoch_makes_its_validator_reread_again() {
