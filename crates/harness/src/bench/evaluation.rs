@@ -55,6 +55,8 @@ pub(super) fn build_report(
     let has_deadline = workload.request_deadline_s.is_some();
     let timeline = IntervalReport::summarize_seconds(end, &requests, &resources);
     let run_length = timeline.len().min(workload.duration_s.0.as_secs() as usize);
+    let seals = histories.iter().flat_map(|history| &history.set_history.changes);
+    let skipped_epochs: Vec<_> = seals.map(|seal| seal.head.header.epoch.next()).collect();
     Ok(Report {
         version: Report::VERSION,
         workload: workload.name.clone(),
@@ -69,7 +71,7 @@ pub(super) fn build_report(
         certified_count: requests.count_certified(Duration::ZERO..Duration::MAX) as u64,
         expired_count: if has_deadline { requests.count_rejected() as u64 } else { 0 },
         phases: IntervalReport::summarize_phases(workload, &requests, &resources),
-        mode_switches: list_mode_switches(&events.epochs, &requests),
+        mode_switches: list_mode_switches(&events.epochs, &skipped_epochs, &requests),
         convictions: events.convictions,
         blockers: events.blockers,
         catch_ups: faults.catch_ups,
@@ -93,15 +95,17 @@ fn collect_requests(histories: &[History]) -> RequestStatistics {
 }
 
 /// Lists the switches after the first of `epochs`. Modes alternate, so an epoch that was too short
-/// to be observed is still reported, at the time of the next one.
+/// to be observed is still reported, at the time of the next one, unless a set change has skipped it.
 fn list_mode_switches(
     epochs: &[EpochRecord],
+    skipped_epochs: &[Epoch],
     requests: &RequestStatistics,
 ) -> Vec<ModeSwitchReport> {
     let mut switches = Vec::new();
     for (previous, entry) in epochs.iter().zip(epochs.iter().skip(1)) {
         let time = entry.time;
-        for epoch in (previous.epoch.0 + 1..=entry.epoch.0).map(Epoch) {
+        let passed_epochs = (previous.epoch.0 + 1..=entry.epoch.0).map(Epoch);
+        for epoch in passed_epochs.filter(|epoch| !skipped_epochs.contains(epoch)) {
             let has_same_mode = (entry.epoch.0 - epoch.0).is_multiple_of(2);
             let cause = entry.cause.filter(|_| epoch == entry.epoch);
             switches.push(ModeSwitchReport {
@@ -133,8 +137,12 @@ mod tests {
                 cause: None,
             },
         );
-        let switches = list_mode_switches(&epochs, &RequestStatistics::new(Vec::new()));
-        let switches: Vec<_> = switches.iter().map(|switch| (switch.at_s, switch.to)).collect();
-        assert_eq!(switches, [(3.0, "bft"), (9.0, "optimistic"), (9.0, "bft")]);
+        let list_switches = |skipped_epochs: &[Epoch]| {
+            let switches =
+                list_mode_switches(&epochs, skipped_epochs, &RequestStatistics::new(Vec::new()));
+            Vec::from_iter(switches.iter().map(|switch| (switch.at_s, switch.to)))
+        };
+        assert_eq!(list_switches(&[]), [(3.0, "bft"), (9.0, "optimistic"), (9.0, "bft")]);
+        assert_eq!(list_switches(&[Epoch(3)]), [(3.0, "bft"), (9.0, "bft")]);
     }
 }

@@ -27,6 +27,10 @@ impl Injector<'_> {
         backups: Option<&Backups>,
     ) -> Result<()> {
         let (kind, targets) = (&active.fault.kind, active.targets.clone());
+        // Its targets are not faulty. More than f faulty ones would exempt the upgrade from all time limits.
+        if matches!(kind, FaultKind::Upgrade { .. }) {
+            return self.hold_fault(&mut active, backups).await;
+        }
         let class = match kind {
             FaultKind::Byzantine(_) => FaultClass::Byzantine,
             FaultKind::EditHistory { .. } => FaultClass::EditedStorage,

@@ -70,8 +70,12 @@ impl Injector<'_> {
             let (directory, binary) = (self.get_data_directory(validator), binary.to_owned());
             protocol = spawn_blocking(move || stage_binary(&directory, &binary)).await??.protocol;
         }
-        self.approve_action(GovernanceAction::ActivateProtocol { protocol }).await?;
         let client = self.create_governance_client(ValidatorIndex(0))?;
+        // An earlier `upgrade` of other validators may have approved it.
+        let state = client.get_registry(None).await?.protocol;
+        if state.approved.unwrap_or(state.active) != protocol {
+            self.approve_action(GovernanceAction::ActivateProtocol { protocol }).await?;
+        }
         let wait = async {
             while !client.get_registry(None).await.is_ok_and(|it| it.protocol.active == protocol) {
                 sleep(Duration::from_secs(1)).await;

@@ -21,16 +21,18 @@ pub struct GoodputWindow {
 
 impl GoodputWindow {
     /// Returns the one with the lowest ratio of goodput to offered load among the windows that have
-    /// requests, start at or after time 0, and end after `start` and by `end`.
+    /// requests, start at or after `rate_start`, and end after `start` and by `end`. In a window across
+    /// a change of the rate, the requests in flight would count as lost goodput.
     pub(super) fn find_minimum(
         requests: &RequestStatistics,
+        rate_start: Duration,
         start: Duration,
         end: Duration,
     ) -> Option<Self> {
         let ends = (1..).map(|index| start + index * WINDOW_STEP).take_while(|&time| time <= end);
         let compute_rate = |count| count as f64 / WINDOW_DURATION.as_secs_f64();
         let windows = ends.filter_map(|end| {
-            let start = end.checked_sub(WINDOW_DURATION)?;
+            let start = end.checked_sub(WINDOW_DURATION).filter(|&start| start >= rate_start)?;
             Some(Self {
                 start_s: start.as_secs_f64(),
                 offered_tx_s: compute_rate(requests.find_scheduled(start..end).len()),

@@ -24,7 +24,7 @@ pub use trend::TrendWindow;
 use crate::bench::BenchMode;
 use crate::checker::Verdict;
 use crate::load::AuditorProgress;
-use crate::workload::Workload;
+use crate::workload::{LoadPhase, Workload};
 
 /// A run is invalid if more than 1% of its requests leave this long after their scheduled time.
 /// Smaller lags only add to the measured latency.
@@ -188,10 +188,13 @@ impl IntervalReport {
         requests: &RequestStatistics,
         resources: &[ResourceSeries],
     ) -> Vec<Self> {
-        let mut end = Duration::ZERO;
-        let summarize_phase = |duration| {
-            end += duration;
-            let (start, topology) = (end - duration, &workload.topology);
+        let (mut end, mut rate, mut rate_start) = (Duration::ZERO, None, Duration::ZERO);
+        let summarize_phase = |phase: &LoadPhase| {
+            let (start, topology) = (end, &workload.topology);
+            end += phase.duration_s.0;
+            if rate.replace(phase.rate) != Some(phase.rate) {
+                rate_start = start;
+            }
             let summarize_site = |(index, site): (usize, &String)| {
                 let is_at_site = |member| topology.get_site(member) == index;
                 let [p50_ms, p99_ms] =
@@ -208,11 +211,11 @@ impl IntervalReport {
             Self {
                 sites: topology.sites.iter().enumerate().map(summarize_site).collect(),
                 members: topology.iter_validators().map(summarize_member).collect(),
-                min_goodput_window: GoodputWindow::find_minimum(requests, start, end),
+                min_goodput_window: GoodputWindow::find_minimum(requests, rate_start, start, end),
                 ..Self::summarize(start, end, requests, resources)
             }
         };
-        workload.load.iter().map(|phase| phase.duration_s.0).map(summarize_phase).collect()
+        workload.load.iter().map(summarize_phase).collect()
     }
 
     /// Summarizes each second that starts before `end`.

@@ -147,3 +147,20 @@ fn each_phase_has_its_window_of_the_lowest_goodput() {
     let expected = GoodputWindow { start_s: 3.0, offered_tx_s: 1000.0, goodput_tx_s: 600.0 };
     assert_eq!((phase.goodput_tx_s, phase.min_goodput_window), (1000.0, Some(expected)));
 }
+
+#[test]
+fn goodput_window_spans_two_phases_only_if_their_rates_are_equal() {
+    let times_ms = (0..10_000).step_by(1000).chain(10_000..20_000);
+    let samples = times_ms.map(|time_ms| build_sample(time_ms, 0, Some(300)));
+    let (requests, mut workload) =
+        (RequestStatistics::new(samples.collect()), Workload::build_example());
+    let first_phase = workload.load[0];
+    for (factor, expected) in [(1000.0, (10.0, 940.0)), (1.0, (5.3, 1.0))] {
+        let mut second_phase = first_phase;
+        second_phase.rate.0 *= factor;
+        workload.load = vec![first_phase, second_phase];
+        let phases = IntervalReport::summarize_phases(&workload, &requests, &[]);
+        let window = phases[1].min_goodput_window.unwrap();
+        assert_eq!((window.start_s, window.goodput_tx_s), expected);
+    }
+}
