@@ -9,11 +9,13 @@ use kiravale_flow::{Credit, PeerReport};
 use kiravale_proto::v1::submit_response::Outcome;
 use kiravale_proto::{decode_digests, decode_validator_index, v1};
 use kiravale_types::limits::MAX_VALIDATOR_COUNT;
+use kiravale_types::merkle::PathCursor;
 use kiravale_types::receipt::ServedRange;
 use kiravale_types::{
-    CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Height, Position, PublicKey,
-    Request, Timestamp, ValidatorIndex,
+    CertificateError, CertifiedHead, CommitCertificate, DecodeError, Digest, Entry, Height,
+    Position, PublicKey, Request, Timestamp, ValidatorIndex,
 };
+use parking_lot::Mutex;
 
 use crate::{Error, ValidatorClient};
 
@@ -47,6 +49,8 @@ pub(crate) struct ResponseVerifier {
     merkle_path: Bytes,
     client: ValidatorClient,
     head: Option<Arc<CertifiedHead>>,
+    /// Shared with the replies, which are verified one after another.
+    path_cursor: Arc<Mutex<PathCursor>>,
 }
 
 /// The outcome of a submission with a verified head, not yet checked against its request.
@@ -57,6 +61,7 @@ pub(crate) struct SubmitReply {
     client: ValidatorClient,
     outcome: Option<Outcome>,
     head: Option<Arc<CertifiedHead>>,
+    path_cursor: Arc<Mutex<PathCursor>>,
 }
 
 impl RequestOutcome {
@@ -79,7 +84,8 @@ impl RequestOutcome {
 
 impl ResponseVerifier {
     pub fn new(client: ValidatorClient) -> Self {
-        Self { client, head: None, merkle_path: Bytes::new() }
+        let path_cursor = Arc::new(PathCursor::new(0, Digest::ZERO).into());
+        Self { client, head: None, merkle_path: Bytes::new(), path_cursor }
     }
 
     pub async fn verify_submit_head(
@@ -112,6 +118,7 @@ impl ResponseVerifier {
             client: self.client.clone(),
             outcome: response.outcome,
             head: self.head.clone(),
+            path_cursor: self.path_cursor.clone(),
         })
     }
 
@@ -155,8 +162,9 @@ impl SubmitReply {
             Outcome::Committed(message)
             | Outcome::Conflict(message)
             | Outcome::StreamRejected(message) => {
-                let certificate = verify_certificate(message, submitted, self.head)
-                    .map_err(|cause| build_error(&cause))?;
+                let certificate =
+                    verify_certificate(message, submitted, self.head, &mut self.path_cursor.lock())
+                        .map_err(|cause| build_error(&cause))?;
                 let (consortium, recorded) =
                     (&self.client.0.identity.consortium, &certificate.entry.request);
                 match submitted.filter(|it| consortium.is_same_request(&it.get_key(), recorded)) {
@@ -223,6 +231,7 @@ fn verify_certificate(
     message: v1::Certificate,
     submitted: Option<&Request>,
     head: Option<Arc<CertifiedHead>>,
+    path_cursor: &mut PathCursor,
 ) -> Result<CommitCertificate, Cause> {
     let bytes = match submitted {
         Some(request) if message.request.is_empty() && request.has_updates() => request
@@ -235,9 +244,12 @@ fn verify_certificate(
     let entry = decode_entry(message.position, message.height, message.timestamp_ms, bytes)?;
     entry.request.verify_payload()?;
     let head = head.ok_or("certificate has no head")?;
-    let certificate = CommitCertificate::new(entry, decode_digests(&message.merkle_path)?, head);
-    certificate.verify_inclusion()?;
-    Ok(certificate)
+    let path = decode_digests(&message.merkle_path)?;
+    path_cursor.select_tree(head.header.entry_count, head.header.tree_root);
+    if !path_cursor.verify_path(entry.compute_leaf_hash(), entry.position.0, &path) {
+        return Err(CertificateError::MerkleProof(entry.position).into());
+    }
+    Ok(CommitCertificate::new(entry, path, head))
 }
 
 /// Parses the fields of an entry. It verifies nothing.

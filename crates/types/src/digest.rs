@@ -41,6 +41,25 @@ impl Digest {
         Self(hasher.finalize().into())
     }
 
+    /// Returns [`Digest::hash_parts`] of `prefix`, `left` and `right`, without a hasher's buffering.
+    pub(crate) fn hash_pair(prefix: u8, left: &Self, right: &Self) -> Self {
+        let mut bytes = [0; 2 * BLOCK_BYTES];
+        bytes[0] = prefix;
+        bytes[1..33].copy_from_slice(&left.0);
+        bytes[33..65].copy_from_slice(&right.0);
+        // The padding of FIPS 180-4, section 5.1.1.
+        bytes[65] = 0x80;
+        bytes[120..].copy_from_slice(&(8 * 65u64).to_be_bytes());
+        let mut state = INITIAL_STATE;
+        compress256(&mut state, bytes.as_chunks().0);
+        Self::from_state(state)
+    }
+
+    fn from_state(state: [u32; 8]) -> Self {
+        let words = state.map(u32::to_be_bytes);
+        Self(words.as_flattened().try_into().expect("a state has 32 bytes"))
+    }
+
     /// Returns [`Digest::hash_parts`] of each of `messages`. It is faster for many short messages:
     /// one compression is bound by instruction latency, so the processor overlaps those of several.
     pub fn hash_messages<'a, const PART_COUNT: usize>(
@@ -55,7 +74,7 @@ impl Digest {
             for lane in &mut lanes {
                 if !lane.compress_block() {
                     if let Some(index) = lane.message_index.take() {
-                        digests[index] = lane.get_digest();
+                        digests[index] = Self::from_state(lane.state);
                     }
                     let Some((index, parts)) = messages.next() else { continue };
                     lane.start_message(index, parts);
@@ -129,16 +148,18 @@ impl<'a> Lane<'a> {
         });
         block.map(|block| compress256(&mut self.state, std::slice::from_ref(block))).is_some()
     }
-
-    fn get_digest(&self) -> Digest {
-        let words = self.state.map(u32::to_be_bytes);
-        Digest(words.as_flattened().try_into().expect("a state has 32 bytes"))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hash_pair_equals_hash_parts() {
+        let [left, right] = [b"left", b"next"].map(|bytes| Digest::hash_bytes(bytes));
+        let expected = Digest::hash_parts(&[&[1], &left.0, &right.0]);
+        assert_eq!(Digest::hash_pair(1, &left, &right), expected);
+    }
 
     #[test]
     fn hash_messages_equals_hash_parts_for_every_padding_length_and_lane_count() {

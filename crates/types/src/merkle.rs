@@ -8,7 +8,7 @@ mod path_cursor;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::collector::PathCollector;
-pub use self::path_cursor::PathCursor;
+pub use self::path_cursor::{PathBuilder, PathCursor};
 use crate::Digest;
 
 /// The first byte of a hashed leaf.
@@ -34,7 +34,7 @@ pub struct Frontier {
 
 /// Hashes an interior node.
 pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
-    Digest::hash_parts(&get_node_parts(left, right))
+    Digest::hash_pair(NODE_PREFIX, left, right)
 }
 
 /// Splits the leaves from `start` to `end` into the fewest complete subtrees, left to right.

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kiravale_types::merkle::PathBuilder;
 use kiravale_types::receipt::hash_served_entries;
 use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{
@@ -69,7 +70,9 @@ impl LedgerReader {
         position: Position,
         head: &Arc<CertifiedHead>,
     ) -> io::Result<Option<CommitCertificate>> {
-        if let Some(certificate) = self.build_cached_certificate(position, head) {
+        if let Some(certificate) =
+            self.build_cached_certificate(position, head, &mut PathBuilder::default())
+        {
             return Ok(Some(certificate));
         }
         let Some(positions) = self.clamp_range(position, 1, &head.header)? else { return Ok(None) };
@@ -159,11 +162,13 @@ impl LedgerReader {
     }
 
     /// Returns `None` unless `head` covers `position`, and the entry and its proof are in memory. It
-    /// takes the lock once, because every reply to a submission passes here.
-    fn build_cached_certificate(
+    /// takes the lock once, because every reply to a submission passes here. `path_builder` must serve
+    /// only this ledger.
+    pub fn build_cached_certificate(
         &self,
         position: Position,
         head: &Arc<CertifiedHead>,
+        path_builder: &mut PathBuilder,
     ) -> Option<CommitCertificate> {
         let (state, leaf_count) = (self.0.state.read(), head.header.entry_count);
         if position.0 >= leaf_count || !state.has_proof_in_memory(position) {
@@ -175,7 +180,7 @@ impl LedgerReader {
         let entry = cache.get(index)?.0.iter_entries_from(position).next();
         let entry = entry.filter(|entry| entry.position == position)?;
         let get_hash = |subtree| state.get_subtree_hash(subtree).ok_or(());
-        let path = merkle::build_inclusion_proof(position.0, leaf_count, get_hash).ok()?;
+        let path = path_builder.build_path(position.0, leaf_count, get_hash).ok()?;
         Some(CommitCertificate::new(entry, path, head.clone()))
     }
 

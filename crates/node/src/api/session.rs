@@ -10,6 +10,7 @@ use kiravale_flow::{
 };
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
+use kiravale_types::merkle::PathBuilder;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, MemberId, Position, Request, RequestError, RequestKey, Role,
     Signature, ValidatorIndex,
@@ -45,6 +46,7 @@ pub(super) struct Session {
     reply_queue: ReplyQueue<Decided>,
     open_count: usize,
     open_bytes: usize,
+    path_builder: PathBuilder,
 }
 
 pub(super) type NoticeSender = mpsc::UnboundedSender<Notice>;
@@ -170,6 +172,7 @@ impl Session {
             receiver,
             open_count: 0,
             open_bytes: 0,
+            path_builder: PathBuilder::default(),
         }
     }
 
@@ -306,13 +309,22 @@ impl Session {
                 Outcome::Recorded { submitted, certificate }
             }
             Decision::Recorded { submitted, position, head } => {
-                let read = self.read_certificate(None, position, head);
+                let ledger = &self.handlers.context.ledger;
+                let certificate = match ledger.build_cached_certificate(
+                    position,
+                    &head,
+                    &mut self.path_builder,
+                ) {
+                    None => self.read_certificate(None, position, head).await,
+                    cached => cached,
+                };
                 // Only the index vouches for `position`.
                 let has_key = |it: &CommitCertificate| {
-                    let registry = &self.handlers.context.ledger.get_chain_state().registry;
-                    registry.is_same_request(&submitted.get_key(), &it.entry.request.get_key())
+                    let (key, recorded_key) = (submitted.get_key(), it.entry.request.get_key());
+                    key == recorded_key
+                        || ledger.get_chain_state().registry.is_same_request(&key, &recorded_key)
                 };
-                match read.await.filter(has_key) {
+                match certificate.filter(has_key) {
                     Some(certificate) => Outcome::Recorded { submitted, certificate },
                     None => self.build_refusal(RefusalCause::NotReady),
                 }
