@@ -11,7 +11,7 @@ use kiravale_types::limits::{MAX_REQUEST_BYTES, MAX_TRADE_ID_BYTES};
 use kiravale_types::receipt::{SearchQuery, ServedContent, ServedEntry, ServedSearch};
 use kiravale_types::{CertifiedHead, CommitCertificate, Position};
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::budget::ReadClass;
 use super::{
@@ -19,8 +19,11 @@ use super::{
     Requester,
 };
 
-/// At peak load the ledger's cache holds twice this time, so indexing reads no file.
-const INDEX_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest time between two extensions of the index while the ledger grows.
+const MAX_INDEX_INTERVAL: Duration = Duration::from_millis(250);
+/// The ledger grows by about this much between them at most. Its cache holds twice as much, so
+/// indexing reads no file.
+const INDEX_INTERVAL_BYTES: u64 = 8 << 20;
 /// The delay after a failure to read the ledger or to write the index.
 const FAILURE_DELAY: Duration = Duration::from_secs(5);
 
@@ -116,6 +119,8 @@ impl Handlers {
         let get_entry_count =
             || self.context.ledger.get_head().map_or(0, |it| it.header.entry_count);
         let (mut head_changes, mut was_flagged) = (self.head_changes.subscribe(), false);
+        let sample_length = || (Instant::now(), self.context.ledger.get_byte_count());
+        let mut sample = sample_length();
         loop {
             let entry_count = get_entry_count();
             // An intruder who had the key may have forged the index, so a flag discards it.
@@ -141,8 +146,11 @@ impl Handlers {
                     continue;
                 }
             }
+            let (sampled_at, byte_count) = std::mem::replace(&mut sample, sample_length());
+            let interval =
+                choose_index_interval(sample.1.saturating_sub(byte_count), sample.0 - sampled_at);
             let wait_for_entries = async {
-                sleep(INDEX_INTERVAL).await;
+                sleep(interval).await;
                 if timelines.index.get_entry_count() >= get_entry_count() {
                     let _ = head_changes.changed().await;
                 }
@@ -189,6 +197,13 @@ fn extend_index(ledger: &LedgerReader, index: &TradeIndex) -> io::Result<bool> {
     let start = Position(index.get_entry_count());
     let range = ledger.read_range(start, u64::MAX, MAX_RANGE_BYTES, &head.header)?;
     index.append_entries(&range.entries).or_else(|error| discard_if_damaged(ledger, index, error))
+}
+
+/// The ledger has grown by `growth_bytes` in `duration`.
+fn choose_index_interval(growth_bytes: u64, duration: Duration) -> Duration {
+    duration
+        .mul_f64(INDEX_INTERVAL_BYTES as f64 / growth_bytes.max(1) as f64)
+        .min(MAX_INDEX_INTERVAL)
 }
 
 /// Fills `search`, and lowers its end if the page is full.
