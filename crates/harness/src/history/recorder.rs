@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use kiravale_types::receipt::SignedReceipt;
@@ -16,6 +17,7 @@ use super::{
 
 /// Submissions are stored in chunks, so that no recording thread waits for a large reallocation.
 const CHUNK_LENGTH: usize = 4096;
+const SHARD_COUNT: usize = 64;
 const MAX_MALFORMED_PREFIX_BYTES: usize = 512;
 
 /// A shared handle that records one [`History`].
@@ -32,9 +34,18 @@ pub struct PendingSubmission {
 struct RecorderState {
     origin: (Instant, Time),
     keeps_raw_bytes: bool,
-    chunks: Mutex<Vec<Vec<Submission>>>,
+    shards: [Shard; SHARD_COUNT],
     heads: Mutex<HashMap<Digest, Arc<CertifiedHead>>>,
     history: Mutex<History>,
+}
+
+/// What one thread has recorded. The alignment keeps threads off each other's cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+struct Shard {
+    chunks: Mutex<Vec<Vec<Submission>>>,
+    /// A key of `heads`.
+    last_head: Mutex<Option<Digest>>,
 }
 
 impl Recorder {
@@ -45,7 +56,7 @@ impl Recorder {
         Self(Arc::new(RecorderState {
             origin: (Instant::now(), now),
             keeps_raw_bytes,
-            chunks: Mutex::default(),
+            shards: std::array::from_fn(|_| Shard::default()),
             heads: Mutex::default(),
             history: Mutex::new(History::new(genesis, now)),
         }))
@@ -135,9 +146,11 @@ impl Recorder {
             std::mem::replace(history, History::new(history.genesis.clone(), now))
         });
         history.ended_at = now;
-        let chunks = std::mem::take(&mut *self.0.chunks.lock());
+        let take_chunks = |shard: &Shard| std::mem::take(&mut *shard.chunks.lock());
+        let chunks: Vec<_> = self.0.shards.iter().flat_map(take_chunks).collect();
         history.submissions.reserve_exact(chunks.iter().map(Vec::len).sum());
         history.submissions.extend(chunks.into_iter().flatten());
+        self.0.shards.iter().for_each(|shard| *shard.last_head.lock() = None);
         history.heads.extend(self.0.heads.lock().drain().map(|(_, head)| head));
         history.heads.sort_by_key(|head| head.header.height);
         history
@@ -168,12 +181,22 @@ impl Recorder {
 
     fn record_head(&self, head: &Arc<CertifiedHead>) -> Digest {
         let digest = head.votes.body.digest;
-        self.0.heads.lock().entry(digest).or_insert_with(|| head.clone());
+        if self.get_shard().last_head.lock().replace(digest) != Some(digest) {
+            self.0.heads.lock().entry(digest).or_insert_with(|| head.clone());
+        }
         digest
     }
 
+    fn get_shard(&self) -> &Shard {
+        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+        thread_local! {
+            static THREAD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed);
+        }
+        &self.0.shards[THREAD_INDEX.with(|index| index % SHARD_COUNT)]
+    }
+
     fn push_submission(&self, submission: Submission) {
-        let mut chunks = self.0.chunks.lock();
+        let mut chunks = self.get_shard().chunks.lock();
         match chunks.last_mut().filter(|chunk| chunk.len() < CHUNK_LENGTH) {
             Some(chunk) => chunk.push(submission),
             None => {
