@@ -17,6 +17,7 @@ pub(crate) use self::admission::AdmissionOutcome;
 pub(crate) use self::stages::{Stage, StageMetrics};
 
 const SYNC_BOUNDS_MS: [u32; 11] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 5000];
+const ROUND_SIGNATURE_BOUNDS: [f64; 5] = [4.0, 16.0, 64.0, 256.0, 1024.0];
 /// The cost of the latency histogram grows with blocks, not with requests.
 const MAX_BLOCK_SAMPLE_COUNT: usize = 4;
 
@@ -28,6 +29,7 @@ pub(crate) struct EventMetrics {
     pub stages: StageMetrics,
     commit_latency: Histogram,
     vote_log_sync: Histogram,
+    verification_rounds: Histogram,
     refusals: IntCounterVec,
     /// The children of `refusals`, so that counting needs no look-up by label.
     refusals_by_reason: Vec<(RefusalReason, IntCounter)>,
@@ -61,6 +63,12 @@ impl Default for EventMetrics {
                 "The duration of each fsync of the vote log.",
                 &SYNC_BOUNDS_MS,
             ),
+            verification_rounds: Histogram::with_opts(histogram_opts!(
+                "verification_round_signatures",
+                "The signatures of each round of verification.",
+                ROUND_SIGNATURE_BOUNDS.into()
+            ))
+            .expect("the bounds increase"),
             refusals_by_reason: refusals_by_reason.collect(),
             refusals,
         }
@@ -78,6 +86,10 @@ impl EventMetrics {
 
     pub fn record_vote_log_sync(&self, duration: Duration) {
         self.vote_log_sync.observe(duration.as_secs_f64());
+    }
+
+    pub fn record_verification_round(&self, signature_count: usize) {
+        self.verification_rounds.observe(signature_count as f64);
     }
 
     pub fn count_refusal(&self, reason: RefusalReason) {
@@ -98,6 +110,7 @@ impl EventMetrics {
         self.stages.register_metrics(registry)?;
         registry.register(Box::new(self.commit_latency.clone()))?;
         registry.register(Box::new(self.vote_log_sync.clone()))?;
+        registry.register(Box::new(self.verification_rounds.clone()))?;
         registry.register(Box::new(self.refusals.clone()))
     }
 }

@@ -192,6 +192,7 @@ impl Shared {
         let mut signatures = SignatureBatch::default();
         let is_all_valid = jobs.iter().all(|job| self.queue_job(job, &committee, &mut signatures))
             && signatures.verify_all();
+        self.core.metrics.record_verification_round(signatures.len());
         let is_urgent = jobs.iter().any(|job| matches!(job, Job::Batch { is_urgent: true, .. }));
         for job in jobs {
             let is_valid = is_all_valid || {
