@@ -107,6 +107,10 @@ impl DelayLine {
     pub(super) fn consume_bytes(&mut self, byte_count: usize) {
         self.bytes.drain(..byte_count);
         self.delivered_bytes -= byte_count;
+        // A ring cycles through its whole capacity, which a burst would leave at megabytes.
+        if self.bytes.capacity() > UNLIMITED_CHUNK_BYTES.max(8 * self.bytes.len()) {
+            self.bytes.shrink_to(2 * self.bytes.len());
+        }
     }
 
     /// Returns the next time after `now` at which bytes arrive or capacity returns.

@@ -190,12 +190,12 @@ impl Packetizer {
     }
 }
 
-/// A parity symbol is as long as the longest symbol of its window, so a chunk keeps two symbols for
+/// A parity symbol is as long as the longest symbol of its window, so a chunk keeps four symbols for
 /// each that covers it. Only symbols as long as their parity share a system call with it. So lengths
 /// double, and follow `mean_bytes` unless the chunk is over three times as long.
 fn choose_symbol_bytes(chunk_bytes: usize, mean_bytes: usize, open_parity_count: usize) -> usize {
     let typical_bytes = if chunk_bytes > 3 * mean_bytes { chunk_bytes } else { mean_bytes };
-    let factor = typical_bytes / (2 * open_parity_count * ETHERNET_SYMBOL_BYTES);
+    let factor = typical_bytes / (4 * open_parity_count * ETHERNET_SYMBOL_BYTES);
     // The receiver refuses a chunk of more than `MAX_SHARD_COUNT` shards.
     let min_bytes = chunk_bytes.div_ceil(MAX_SHARD_COUNT) + SHARD_HEADER_BYTES;
     let min_factor = min_bytes.div_ceil(ETHERNET_SYMBOL_BYTES).next_power_of_two();

@@ -1,5 +1,6 @@
 //! Turns peers' frames into events, on the thread that receives them.
 
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,7 @@ use kiravale_types::{DecodeError, PublicKey};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::batch_parser::{self, BatchParser};
 use crate::common::core_handle::{CoreHandle, InputPermit};
 use crate::common::metrics::Stage;
 use crate::sync::catch_up::CatchUp;
@@ -30,6 +32,7 @@ pub struct PeerInput {
     catch_up: Arc<CatchUp>,
     message_limit: InputLimit,
     batch_limit: InputLimit,
+    batch_parser: BatchParser,
 }
 
 /// A frame takes one permit, plus one per `bytes_per_permit`.
@@ -47,9 +50,10 @@ struct InputLimit {
 }
 
 impl PeerInput {
-    pub fn new(core: CoreHandle, catch_up: Arc<CatchUp>) -> Self {
+    pub fn new(core: CoreHandle, catch_up: Arc<CatchUp>) -> io::Result<Self> {
         let [message_limit, batch_limit] = [MESSAGE_QUOTA, BATCH_QUOTA].map(InputLimit::new);
-        Self { core, catch_up, message_limit, batch_limit }
+        let batch_parser = BatchParser::start_threads(&core)?;
+        Ok(Self { core, catch_up, message_limit, batch_limit, batch_parser })
     }
 
     async fn handle_frame(
@@ -59,21 +63,34 @@ impl PeerInput {
         frame: Bytes,
     ) -> Result<(), DecodeError> {
         let frame_bytes = frame.len();
-        let (event, limit) = match channel {
-            Channel::Control => (LinkEvent::decode_control_frame(&frame)?, &self.message_limit),
-            Channel::Lane => (LinkEvent::decode_lane_frame(frame)?, &self.batch_limit),
+        let event = match channel {
+            Channel::Control => LinkEvent::decode_control_frame(&frame)?,
+            // A shorter batch may pass it, as it may pass a lost one.
+            Channel::Lane if frame_bytes >= batch_parser::MIN_FRAME_BYTES => {
+                let permit = self.acquire_permit(peer, channel, frame_bytes).await;
+                self.batch_parser.queue_frame(peer, frame, permit);
+                return Ok(());
+            }
+            Channel::Lane => LinkEvent::decode_lane_frame(frame)?,
             Channel::Bulk => {
                 return peer.member.map_or(Ok(()), |it| self.catch_up.route_frame(it, &frame));
             }
         };
-        let measurement =
-            (channel == Channel::Lane).then(|| (Instant::now(), self.core.input_backlog.clone()));
-        let permit = limit.acquire_permits(peer.key, frame_bytes).await;
-        self.core.queue_event(
-            Event::Link(peer.key, event),
-            Some(InputPermit { _permit: permit, measurement }),
-        );
+        let permit = self.acquire_permit(peer, channel, frame_bytes).await;
+        self.core.queue_event(Event::Link(peer.key, event), Some(permit));
         Ok(())
+    }
+
+    async fn acquire_permit(
+        &self,
+        peer: Peer,
+        channel: Channel,
+        frame_bytes: usize,
+    ) -> InputPermit {
+        let is_batch = channel == Channel::Lane;
+        let measurement = is_batch.then(|| (Instant::now(), self.core.input_backlog.clone()));
+        let limit = if is_batch { &self.batch_limit } else { &self.message_limit };
+        InputPermit { _permit: limit.acquire_permits(peer.key, frame_bytes).await, measurement }
     }
 }
 

@@ -134,7 +134,7 @@ impl Services {
             state: Default::default(),
         });
         catch_up_runtime
-            .spawn(transport.clone().run(PeerInput::new(core.clone(), catch_up.clone())));
+            .spawn(transport.clone().run(PeerInput::new(core.clone(), catch_up.clone())?));
         catch_up_runtime.spawn(track_pending_validators(
             transport.clone(),
             reader,

@@ -27,7 +27,7 @@ use crate::uplink::{Direction, PathSample, TrafficClass, TurnRequest, Uplink, ad
 use crate::{Channel, FrameHandler, Peer};
 
 /// A shorter chunk would use no longer datagrams on a path with a larger MTU.
-const MIN_JUMBO_CHUNK_BYTES: usize = 11_000;
+const MIN_JUMBO_CHUNK_BYTES: usize = 22_000;
 
 pub(in crate::transport) struct SessionDriver {
     pub session: Session,
