@@ -201,6 +201,10 @@ components:
         payload: { description: "A string is recorded as UTF-8, and any other JSON value as written" }
         payload_base64: { type: string, contentEncoding: base64 }
         after: { $ref: "#/components/schemas/Key" }
+        recipients:
+          description: The members and auditors for whom the payload is encrypted, besides this member. Without it, every member can read the payload
+          type: array
+          items: { type: string }
         streams:
           type: array
           maxItems: 8
@@ -237,6 +241,9 @@ components:
         trade_id: { type: string }
         payload: { description: A payload that is UTF-8 without NUL, type: string }
         payload_base64: { description: Any other payload, type: string, contentEncoding: base64 }
+        encryption:
+          description: Absent for a plain payload. With `decrypted` the payload field holds the plaintext, and otherwise the recorded bytes
+          enum: [decrypted, encrypted, undecryptable]
         streams: { $ref: "#/components/schemas/StreamChanges" }
         rejection: { $ref: "#/components/schemas/Rejection" }
         certificate: { $ref: "#/components/schemas/Certificate" }

@@ -88,6 +88,29 @@ def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page
     assert download_file(page, "payload").read_text() == f"{MARKUP}\u202e"
 
 
+def test_only_a_console_with_the_key_shows_a_plaintext(
+    devnet: Devnet, browser: Browser, page: Page
+) -> None:
+    devnet.run_script(
+        "kiravale keygen --encryption a.pem\n"
+        f"kiravale governance --key {devnet.get_governance_key(0)} register-encryption-key a.pem\n"
+        "kiravale submit --kind payment_release --trade-id LC-secret --payload 'EUR 5'"
+        " --recipients member-0 --encryption-key a.pem"
+    )
+    search_entries(page, "trade", "LC-secret")
+    expect(page.locator("#entries td:nth-child(6)")).to_have_text(["(150 bytes, encrypted)"])
+    with (
+        devnet.start_command(URL_PATTERN, "console", "--encryption-key=a.pem") as match,
+        browser.new_page() as recipient_page,
+    ):
+        recipient_page.goto(match.group())
+        search_entries(recipient_page, "trade", "LC-secret")
+        recipient_page.locator("#entries button").click()
+        expect(recipient_page.locator("#entry-payload")).to_have_text("EUR 5")
+        expect(recipient_page.locator("#entry-fields")).to_contain_text("decrypted")
+        assert download_file(recipient_page, "payload").read_text() == "EUR 5"
+
+
 def submit_parts(devnet: Devnet, trade_id: str, count: int) -> None:
     rows = f"echo kind,trade_id,payload; seq -f 'payment_release,{trade_id},part %g' {count}"
     devnet.run_script(f"({rows}) | kiravale submit --file - --import-id '{trade_id}'")

@@ -23,7 +23,9 @@ from gateway import Gateway
 from kiravale import (
     AsyncClient,
     Client,
+    ClientConfig,
     Consortium,
+    EncryptionKey,
     EntryKind,
     Evidence,
     Record,
@@ -47,6 +49,9 @@ LOCAL_COMMANDS = {
 COMMANDS = [
     "submit --kind=payment_release --trade-id=LC-new --payload-file={directory}/document",
     "submit --file={directory}/rows.csv --import-id=rows",
+    "submit --kind=payment_release --trade-id=LC-new --payload=x --recipients=member-0"
+    " --encryption-key={directory}/encryption.pem",
+    "disclose --position={encrypted_position} --encryption-key={directory}/encryption.pem",
     "get --position={position} --linearizable",
     f"get --position={{position}} --validator={ROTATED_VALIDATOR}",
     "get --request-id={request_id}",
@@ -69,6 +74,7 @@ COMMANDS = [
     "governance approve --key={keys}/governance-2.key {approved_proposal}",
     "governance withdraw --key={keys}/governance-0.key {withdrawn_proposal}",
     "governance register-client --key={keys}/governance-0.key {directory}/new-client.key",
+    "governance register-encryption-key --key={keys}/governance-4.key {directory}/encryption.pem",
     "governance revoke-client --key={keys}/governance-2.key {keys}/client-2.key",
     "governance replace-key --key={keys}/governance-5.key {directory}/new-governance.key",
     "governance change-addresses --key={keys}/governance-0.key --member=member-6"
@@ -108,6 +114,7 @@ GATEWAY_ROUTES = [
 ]
 LOCAL_RUST_METHODS = {"skip_failed_records", "new", "get_consortium", "sign_governance"}
 LOCAL_RUST_METHODS |= {"get_failed_request_ids", "fail_record", "get_last_failure"}
+LOCAL_RUST_METHODS |= {"get_encryption_keys", "has_same_payload"}
 DIRECTED_RUST_METHODS = {"connect", "select_validator", "read_from_validator"}
 
 #: Takes the genesis file of its gateway.
@@ -145,6 +152,7 @@ class Ledger:
             "end": position + 1,
             "request_id": records[-1].request_id,
             "evidence_position": self._record_evidence(directory / "evidence.json"),
+            "encrypted_position": self._submit_encrypted_record(directory / "encryption.pem"),
         }
         self._rotate_key()
         self.values["approved_proposal"] = self._open_proposal("remove-auditor auditor-0")
@@ -163,6 +171,17 @@ class Ledger:
     def _open_proposal(self, action: str) -> str:
         output = self.devnet.run_governance(0, "propose", *action.split(), "--json")
         return str(json.loads(output)["proposal"])
+
+    def _submit_encrypted_record(self, key_path: Path) -> int:
+        """Its signer is not in the genesis file, so a reader must fetch a member proof."""
+        self.devnet.run_command("keygen", "--encryption", key_path)
+        self.devnet.run_governance(0, "register-encryption-key", key_path)
+        self.config = ClientConfig(encryption_keys=[EncryptionKey.read_key_file(key_path)])
+        signer = Signer.read_key_file(key_path.with_name("writer.key"))
+        with Client(self.devnet.read_consortium(), signer, self.config) as client:
+            record = Record(EntryKind.PAYMENT_RELEASE, "LC-secret", b"x", recipients=[])
+            self.encrypted_entry = client.submit(record).entry
+        return self.encrypted_entry.position
 
     def _record_evidence(self, path: Path) -> int:
         """Signs two conflicting votes with the key that is rotated, and returns their position."""
@@ -357,6 +376,7 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
         "get_outcome": lambda it: it.get_outcome(entry.request.envelope.request_id),
         "find_member": lambda it: it.find_member(entry.request.envelope.client),
         "attribute_certificate": lambda it: it.attribute_certificate(ledger.certificate),
+        "decrypt_payload": lambda it: it.decrypt_payload(ledger.encrypted_entry),
         "get_entry": lambda it: it.get_entry(entry.position),
         "read_range": lambda it: it.read_range(0, 100),
         "get_head": lambda it: it.get_head(),
@@ -376,7 +396,9 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
 
     def call_method(method: str, genesis_path: Path) -> None:
         async def await_call() -> None:
-            client = AsyncClient(Consortium.read_files(genesis_path), ledger.devnet.read_signer())
+            client = AsyncClient(
+                Consortium.read_files(genesis_path), ledger.devnet.read_signer(), ledger.config
+            )
             # It is the default of `Client`, except for the methods that have none.
             timeout_s = TIMEOUT_S if method in {"submit_many", "subscribe", "follow"} else 30
             async with client, asyncio.timeout(timeout_s):

@@ -1,7 +1,9 @@
 //! The `kiravale` command. `docs/cli.md` is its manual.
 
+mod attachment;
 mod commands;
 mod descriptor;
+mod encryption;
 mod output;
 mod record;
 mod signals;
@@ -14,9 +16,9 @@ use clap::{CommandFactory, Parser};
 use tokio::runtime::Builder;
 
 use commands::{
-    audit, backup, checkpoint, completions, console, demo, describe, devnet, doctor, evidence,
-    export, gateway, genesis, get, governance, init, keygen, reconstruct_log, run, sign, status,
-    storage_secret, stream, submit, subscribe, timeline, token, trust, upgrade, verify,
+    audit, backup, checkpoint, completions, console, demo, describe, devnet, disclose, doctor,
+    evidence, export, gateway, genesis, get, governance, init, keygen, reconstruct_log, run, sign,
+    status, storage_secret, stream, submit, subscribe, timeline, token, trust, upgrade, verify,
 };
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -52,7 +54,7 @@ enum Command {
     /// Replace the secret that authenticates a validator's files, after a theft of its key
     ReplaceStorageSecret(storage_secret::Arguments),
     /// Sign and submit a record or a file of records, and wait for the commit certificates
-    Submit(submit::Arguments),
+    Submit(Box<submit::Arguments>),
     /// Serve submissions, reads and events as plain JSON, for a member's applications
     Gateway(gateway::Arguments),
     /// Sign a record and print it as the body of an HTTP submission
@@ -65,6 +67,8 @@ enum Command {
     LedgerId(trust::LedgerIdArguments),
     /// Read and verify one entry, by position or by request id
     Get(get::Arguments),
+    /// Write a file with which anyone can read and verify one encrypted record
+    Disclose(disclose::Arguments),
     /// Print every entry of one trade
     Timeline(timeline::Arguments),
     /// Print the version, the writers and the records of one stream
@@ -88,7 +92,7 @@ enum Command {
     /// List, download or submit evidence against validators
     #[command(subcommand)]
     Evidence(evidence::Arguments),
-    /// Verify a commit certificate, a stream proof or an evidence file offline
+    /// Verify a commit certificate, a disclosure, a stream proof or an evidence file offline
     Verify(verify::Arguments),
     /// Register and revoke keys, and propose, approve and list changes to the validators
     Governance(governance::Arguments),
@@ -163,6 +167,7 @@ fn execute_command(command: Command) -> Result<()> {
         Command::LedgerId(arguments) => trust::print_ledger_id(&arguments),
         Command::Get(arguments) => run_async(get::get_record(&arguments)),
         Command::Timeline(arguments) => run_parallel(timeline::print_timeline(&arguments)),
+        Command::Disclose(arguments) => run_async(disclose::write_disclosure(&arguments)),
         Command::Stream(arguments) => run_async(stream::print_stream(&arguments)),
         Command::Subscribe(arguments) => run_async(subscribe::print_entries(&arguments)),
         Command::Audit(arguments) => audit::run_audit(&arguments),

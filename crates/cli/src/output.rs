@@ -13,6 +13,9 @@ use tempfile::NamedTempFile;
 
 pub use self::escape::escape_text;
 
+/// That of any new file, before the umask.
+const DEFAULT_MODE: u32 = 0o666;
+
 /// A file that appears at its path only once it is complete.
 ///
 /// Creating it detects an unusable path before a command does anything irreversible.
@@ -25,21 +28,25 @@ pub struct OutputFile {
 impl OutputFile {
     /// Fails if `path` exists or its directory is not writable.
     pub fn create(path: &Path) -> Result<Self> {
-        Self::open(path, false)
+        Self::open(path, false, DEFAULT_MODE)
+    }
+
+    /// Like [`Self::create`], but only the owner can read the file.
+    pub fn create_private(path: &Path) -> Result<Self> {
+        Self::open(path, false, 0o600)
     }
 
     /// Like [`Self::create`], but it atomically replaces any file at `path`.
     pub fn create_replacement(path: &Path) -> Result<Self> {
-        Self::open(path, true)
+        Self::open(path, true, DEFAULT_MODE)
     }
 
-    fn open(path: &Path, may_replace: bool) -> Result<Self> {
+    fn open(path: &Path, may_replace: bool, mode: u32) -> Result<Self> {
         let create_temporary_file = || {
             if !may_replace && path.symlink_metadata().is_ok() {
                 return Err(io::Error::new(io::ErrorKind::AlreadyExists, "the file exists"));
             }
-            // The default mode, less the umask, in place of the 0600 of a temporary file.
-            let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+            let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
             let directory = path.parent().unwrap_or(path);
             tempfile::Builder::new().permissions(permissions).tempfile_in(directory)
         };

@@ -3,12 +3,15 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
-use kiravale_client::Consortium;
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use kiravale_client::encryption::{DecryptionError, EncryptedPayload};
+use kiravale_client::{Consortium, EncryptionKey, attachment};
 use kiravale_types::encoding::format_json;
 use kiravale_types::{CommitCertificate, Committee, EntryKind, Timestamp};
 
 use crate::commands::stream::StreamRejected;
+use crate::encryption::{DecryptedCertificate, EncryptionArguments};
 use crate::output::{OutputFile, escape_text, print_json, print_line};
 use crate::stream_text::{describe_rejection, describe_streams};
 
@@ -26,12 +29,14 @@ pub struct RecordArguments {
     /// Omit the changes of the validator set from that file. Its verifier then needs validator-sets.json
     #[arg(long, requires = "certificate_output")]
     compact: bool,
-    /// Write the payload's bytes to this new file
+    /// Write the payload's bytes, or with --encryption-key its plaintext, to this new file
     #[arg(long, value_name = "FILE")]
     payload_output: Option<PathBuf>,
     /// Print the commit certificate as JSON instead of the record as text
     #[arg(long)]
     pub json: bool,
+    #[command(flatten)]
+    pub encryption: EncryptionArguments,
 }
 
 /// The open destinations of a record.
@@ -40,11 +45,15 @@ pub struct RecordOutput {
     payload_file: Option<OutputFile>,
     is_json: bool,
     is_compact: bool,
+    keys: Vec<EncryptionKey>,
+    /// Whether JSON has the plaintext beside the fields of the certificate.
+    pub has_json_plaintext: bool,
 }
 
 struct RecordText<'a> {
     certificate: &'a CommitCertificate,
     committee: &'a Committee,
+    plaintext: Result<Bytes, DecryptionError>,
 }
 
 impl RecordArguments {
@@ -55,12 +64,26 @@ impl RecordArguments {
 
     /// Fails if an output file cannot be created.
     pub fn open_output(&self) -> Result<RecordOutput> {
-        let create = |path: &Option<PathBuf>| path.as_deref().map(OutputFile::create).transpose();
+        self.open_plaintext_output(false)
+    }
+
+    /// Like [`Self::open_output`]. With `is_disclosure`, there is a plaintext even without a key.
+    pub fn open_plaintext_output(&self, is_disclosure: bool) -> Result<RecordOutput> {
+        let keys = self.encryption.read_keys()?;
+        let has_plaintext = is_disclosure || !keys.is_empty();
+        let create_payload_file =
+            if has_plaintext { OutputFile::create_private } else { OutputFile::create };
         Ok(RecordOutput {
-            certificate_file: create(&self.certificate_output)?,
-            payload_file: create(&self.payload_output)?,
+            certificate_file: self
+                .certificate_output
+                .as_deref()
+                .map(OutputFile::create)
+                .transpose()?,
+            payload_file: self.payload_output.as_deref().map(create_payload_file).transpose()?,
             is_json: self.json,
             is_compact: self.compact,
+            has_json_plaintext: has_plaintext,
+            keys,
         })
     }
 }
@@ -70,6 +93,17 @@ impl RecordOutput {
     pub fn write_record(
         self,
         certificate: &CommitCertificate,
+        consortium: &Consortium,
+    ) -> Result<()> {
+        let plaintext = consortium.decrypt_certificate(certificate, &self.keys);
+        self.write_decrypted_record(certificate, plaintext, consortium)
+    }
+
+    /// Like [`Self::write_record`]. `plaintext` is the payload itself if that is not encrypted.
+    pub fn write_decrypted_record(
+        self,
+        certificate: &CommitCertificate,
+        plaintext: Result<Bytes, DecryptionError>,
         consortium: &Consortium,
     ) -> Result<()> {
         let certificate = &consortium.attribute_certificate(certificate.clone());
@@ -82,13 +116,23 @@ impl RecordOutput {
         }
         if let Some(file) = self.payload_file {
             require_record(certificate, consortium)?;
-            file.write_content(certificate.entry.request.get_payload())?;
+            match plaintext.clone() {
+                Err(_) if self.keys.is_empty() => {
+                    eprintln!("warning: --payload-output is encrypted; pass --encryption-key");
+                    file.write_content(certificate.entry.request.get_payload())?;
+                }
+                plaintext => {
+                    file.write_content(plaintext.context("--payload-output is not written")?)?
+                }
+            }
         }
-        if self.is_json {
+        if self.is_json && self.has_json_plaintext {
+            print_json(&DecryptedCertificate::from_plaintext(certificate, plaintext))
+        } else if self.is_json {
             print_json(certificate)
         } else {
             let committee = &certificate.extend_committee(consortium.get_committee())?;
-            print_line(RecordText { certificate, committee })
+            print_line(RecordText { certificate, committee, plaintext })
         }
     }
 }
@@ -145,12 +189,25 @@ impl fmt::Display for RecordText<'_> {
         if is_rejection {
             return write!(formatter, "\n  (not recorded)");
         }
-        write_payload_preview(formatter, entry.request.get_payload())
+        if let Some(payload) = EncryptedPayload::from_request(&entry.request) {
+            let count = payload.get_recipient_count();
+            write!(formatter, "\n{:<13} for {count} recipients, the sender included", "encrypted")?;
+        }
+        match &self.plaintext {
+            Ok(plaintext) => write_payload_preview(formatter, plaintext),
+            Err(DecryptionError::NotRecipient) => {
+                write!(formatter, "\n  (only the --encryption-key of a recipient decrypts it)")
+            }
+            Err(error) => write!(formatter, "\n  ({error})"),
+        }
     }
 }
 
 /// Prefixes each line, so that a payload cannot pass for other fields.
 fn write_payload_preview(formatter: &mut fmt::Formatter<'_>, payload: &[u8]) -> fmt::Result {
+    if let Some(digest) = attachment::parse_payload(payload) {
+        return write!(formatter, "\n{:<13} salted digest {digest}", "attachment");
+    }
     let Ok(text) = str::from_utf8(payload) else {
         return write!(formatter, "\n  (not UTF-8; --payload-output saves it)");
     };

@@ -54,6 +54,9 @@ pub struct Record {
     /// Up to 8 streams that the record updates. If a condition of one fails, none changes, and the
     /// submission ends with [`Error::StreamRejected`].
     pub streams: Vec<StreamUpdate>,
+    /// The members and auditors for whom the payload is encrypted, besides the sender's member. With
+    /// `None`, every member can read it.
+    pub recipients: Option<Vec<String>>,
 }
 
 struct Shared {
@@ -78,6 +81,7 @@ impl Record {
             payload: payload.into(),
             after: None,
             streams: Vec::new(),
+            recipients: None,
         }
     }
 
@@ -90,6 +94,11 @@ impl Record {
     pub fn with_stream(mut self, update: StreamUpdate) -> Self {
         self.streams.push(update);
         self
+    }
+
+    /// Sets [`Record::recipients`].
+    pub fn with_recipients(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { recipients: Some(names.into_iter().map(Into::into).collect()), ..self }
     }
 
     fn check_after(&self) -> Result<(), Error> {
@@ -132,6 +141,7 @@ impl Client {
             submission_log: Default::default(),
             dialer: Default::default(),
             last_failure: Default::default(),
+            directory_cache: Default::default(),
         });
         let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home.clone())));
         Ok(Self::start_submitter(reader.clone(), Chains::new(reader), home))
@@ -258,7 +268,7 @@ impl Client {
         };
         submission.is_retry = entry.is_none();
         submission.record = (submission.is_retry || !record.streams.is_empty())
-            .then(|| Box::new((record.clone(), self.get_consortium().clone())));
+            .then(|| Box::new((record.clone(), self.0.reader.pool.identity.clone())));
         let Some((entry, prerequisites)) = entry else {
             drop(permit);
             if !submission.outcome.is_empty() {
@@ -413,7 +423,13 @@ impl Client {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         record.check_after()?;
         let streams = self.resolve_updates(&record).await?;
-        let Record { request_id, kind, trade_id, payload, after, .. } = record;
+        let Record { request_id, kind, trade_id, payload, after, recipients, .. } = record;
+        consortium.check_author(signer.get_public_key(), kind)?;
+        kind.check_trade_id(&trade_id)?;
+        let payload = match recipients {
+            Some(names) => Box::pin(self.encrypt_record(request_id, &names, payload)).await?,
+            None => payload,
+        };
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let after = match after {
             None => dependency.after,
@@ -424,8 +440,6 @@ impl Client {
         };
         let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
-        consortium.check_author(signer.get_public_key(), kind)?;
-        kind.check_trade_id(&content.trade_id)?;
         let envelope =
             Envelope { streams, ..Envelope::new(ledger_id, signer.get_public_key(), &content)? };
         Dependency { after, ..dependency }.sign_request(&**signer, envelope, &content.payload).await

@@ -11,7 +11,7 @@ use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::Error;
+use crate::{EncryptionKey, Error};
 
 /// The settings of a [`crate::Client`].
 #[derive(Clone)]
@@ -44,6 +44,9 @@ pub struct ClientConfig {
     pub submits_evidence: bool,
     /// Sees what validators sign for reads.
     pub read_observer: Option<Arc<dyn ReadObserver>>,
+    /// The current and the replaced encryption keys of the member or auditor, in any order. Only a
+    /// record with [`crate::Record::recipients`] is encrypted.
+    pub encryption_keys: Vec<EncryptionKey>,
 }
 
 /// A read replica. It is not trusted: its responses are verified like a validator's.
@@ -128,6 +131,7 @@ impl Default for ClientConfig {
             replica: None,
             submits_evidence: true,
             read_observer: None,
+            encryption_keys: Vec::new(),
         }
     }
 }

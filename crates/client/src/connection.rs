@@ -30,6 +30,7 @@ use tokio_rustls::client::TlsStream;
 use tonic::body::Body;
 
 use crate::dialer::Dialer;
+use crate::encryption::DirectoryCache;
 use crate::false_reads::SubmissionLog;
 use crate::last_failure::LastFailure;
 use crate::progress::{MIN_TRANSFER_BYTES, record_received_bytes};
@@ -60,6 +61,7 @@ pub(crate) struct Identity {
     pub submission_log: SubmissionLog,
     pub dialer: Dialer<ServerStream>,
     pub last_failure: LastFailure,
+    pub directory_cache: DirectoryCache,
 }
 
 /// The socket closes once this and every call on it are dropped.

@@ -9,6 +9,7 @@ use kiravale_types::{
     CommitCertificate, EntryKind, PublicKey, RequestError, Timestamp, ValidatorIndex,
 };
 
+use crate::encryption::{DecryptionError, EncryptedPayload, EncryptionError};
 use crate::{RefusalReason, RejectionReason};
 
 /// How far ledger time can be ahead of a correct clock (R5).
@@ -33,7 +34,7 @@ pub enum Error {
     #[error("invalid `after`: {0}")]
     After(&'static str),
     /// The request never commits: this certificate holds its id with other content (R2).
-    #[error("request id is already recorded with other content at position {}", .0.entry.position)]
+    #[error("request id is already recorded with other content at position {}{}", .0.entry.position, explain_encrypted_conflict(.0))]
     Conflict(Box<CommitCertificate>),
     /// The request never commits: it failed a condition of a stream, and this is the certificate of its
     /// rejection (R6). [`kiravale_types::Request::get_rejection`] names the stream's last record.
@@ -42,6 +43,11 @@ pub enum Error {
     /// The request never commits, or the read was not sent: a stream or its writers are misnamed.
     #[error("invalid stream: {0}")]
     Stream(#[from] StreamError),
+    /// The request was not sent.
+    #[error("the record was not sent, because it cannot be encrypted: {0}")]
+    Encryption(EncryptionError),
+    #[error(transparent)]
+    Decryption(#[from] DecryptionError),
     /// The request never commits: f + 1 validators report it absent after `expires_at` (R3).
     #[error("request expired without being recorded")]
     Expired,
@@ -104,6 +110,19 @@ pub enum Error {
 
 fn describe_rejection(certificate: &CommitCertificate) -> String {
     certificate.entry.request.get_rejection().map(|it| it.to_string()).unwrap_or_default()
+}
+
+fn explain_encrypted_conflict(certificate: &CommitCertificate) -> &'static str {
+    EncryptedPayload::from_request(&certificate.entry.request).map_or("", |_| {
+        ", or for other recipients, or under a replaced encryption key that this client lacks; \
+         decrypt that record before you use another id"
+    })
+}
+
+impl From<EncryptionError> for Error {
+    fn from(cause: EncryptionError) -> Self {
+        Self::Encryption(cause)
+    }
 }
 
 impl Error {

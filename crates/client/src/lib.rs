@@ -18,6 +18,7 @@
 //! }
 //! ```
 
+pub mod attachment;
 mod bulk_lookup;
 mod checkpoints;
 mod client;
@@ -25,6 +26,7 @@ mod config;
 mod connection;
 mod consortium;
 mod dialer;
+pub mod encryption;
 mod error;
 mod evidence;
 mod expiry;
@@ -61,6 +63,7 @@ pub use bulk_lookup::RequestOrigin;
 pub use client::{Client, Record};
 pub use config::{ClientConfig, Connector, ReadObserver, Replica, Signer, TcpConnector, Transport};
 pub use consortium::Consortium;
+pub use encryption::EncryptionKey;
 pub use error::Error;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
+use kiravale_types::CommitCertificate;
 use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
-use kiravale_types::{CommitCertificate, Digest};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::connection::Identity;
 use crate::ordering::{ReadMarker, SharedFlag};
 use crate::submission::Job;
 use crate::verifier::require_record;
-use crate::{Consortium, Error, Record};
+use crate::{Error, Record};
 
 /// The future outcome of a request. Dropping it does not withdraw the request. Once every clone of
 /// its client and all their submissions are dropped, nothing more is sent, and the outcome is unknown.
@@ -20,7 +21,7 @@ use crate::{Consortium, Error, Record};
 pub struct Submission {
     pub(crate) outcome: oneshot::Receiver<Outcome>,
     /// The record to compare with an [`Error::Conflict`], which a look-up returns for any entry with its id.
-    pub(crate) record: Option<Box<(Record, Arc<Consortium>)>>,
+    pub(crate) record: Option<Box<(Record, Arc<Identity>)>>,
     /// Whether it shares the request of an earlier call, whose content may differ in any outcome.
     pub(crate) is_retry: bool,
     pub(crate) has_failed: Option<SharedFlag>,
@@ -92,16 +93,15 @@ pub(crate) fn send_outcome(callers: Vec<oneshot::Sender<Outcome>>, outcome: Outc
 }
 
 fn compare_content(
-    (record, consortium): &(Record, Arc<Consortium>),
+    (record, identity): &(Record, Arc<Identity>),
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
-    let content =
-        (request.get_envelope_kind(), request.get_trade_id(), request.get_payload_digest());
-    if content == (record.kind, &record.trade_id, Digest::hash_bytes(&record.payload))
+    if (request.get_envelope_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
+        && identity.has_same_payload(record, request)
         && let Ok(updates) = StreamUpdate::resolve_all(
             &record.streams,
-            &consortium.get_committee(),
+            &identity.consortium.get_committee(),
             &request.get_key(),
         )
         && (request.iter_updates().map(EnvelopeUpdate::strip_proof))

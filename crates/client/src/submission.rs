@@ -411,6 +411,7 @@ impl SubmissionTask {
 
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
         self.stalled_tick_count = 0;
+        let outcome = self.reader.pool.identity.resolve_encrypted_retry(&job.request, outcome);
         let may_fail_successors = matches!(job.recipient, Recipient::Chain(_))
             && !matches!(outcome, Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)));
         job.send_outcome(outcome);

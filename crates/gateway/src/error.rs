@@ -7,6 +7,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use kiravale_client::Error;
+use kiravale_client::encryption::EncryptionError;
 
 use crate::Context;
 
@@ -58,7 +59,10 @@ impl Context {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
+            // The operator has yet to install a replaced key here, so the record itself is valid.
+            Error::Encryption(EncryptionError::SenderKey { .. }) => Self::new_unavailable(error),
             Error::Invalid(_)
+            | Error::Encryption(_)
             | Error::SystemKind(_)
             | Error::After(_)
             | Error::Stream(_)

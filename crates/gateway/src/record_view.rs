@@ -4,6 +4,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use kiravale_client::encryption::{DecryptionReport, EncryptedPayload};
 use kiravale_client::{Consortium, Writers};
 use kiravale_types::stream::{StreamCondition, StreamId};
 use kiravale_types::{CommitCertificate, Entry, EntryKind, Position, RequestId, Timestamp};
@@ -44,6 +45,9 @@ pub(crate) struct RecordView {
     trade_id: String,
     #[serde(flatten)]
     payload: Option<Payload>,
+    /// With `decrypted`, `payload` is the plaintext.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encryption: Option<&'static str>,
     #[serde(flatten)]
     effects: StreamEffects,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -104,6 +108,8 @@ impl Context {
     pub(crate) fn build_view(&self, entry: &Entry) -> RecordView {
         let (request, consortium) = (&entry.request, self.client.get_consortium());
         let kind = request.get_kind();
+        let plaintext = consortium.decrypt_payload(request, self.client.get_encryption_keys());
+        let payload = plaintext.as_deref().unwrap_or(request.get_payload());
         RecordView {
             position: entry.position,
             timestamp: entry.timestamp,
@@ -111,7 +117,9 @@ impl Context {
             request_id: request.get_key().request_id,
             kind,
             trade_id: request.get_trade_id().to_owned(),
-            payload: (kind != EntryKind::Rejection).then(|| Payload::new(request.get_payload())),
+            payload: (kind != EntryKind::Rejection).then(|| Payload::new(payload)),
+            encryption: EncryptedPayload::from_request(request)
+                .map(|_| DecryptionReport::describe_result(&plaintext)),
             effects: StreamEffects::new(entry, consortium),
             certificate: None,
         }

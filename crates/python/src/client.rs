@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures::future::{self, Either};
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use kiravale_client::{
-    self as sdk, ClientConfig, Consortium, Error, Replica, Signer, SubscriptionFilter,
+    self as sdk, ClientConfig, Consortium, EncryptionKey, Error, Replica, Signer,
+    SubscriptionFilter,
 };
 use kiravale_types::encoding::{decode, encode, format_json, parse_json};
 use kiravale_types::evidence::{Evidence, Standing};
@@ -26,7 +27,7 @@ use crate::mailbox::{EventSender, Mailbox, Responder, Value};
 use crate::runtime::{Call, ClosedError, OwnerProcess, Runtime};
 use crate::subscription::Subscription;
 use crate::values::{
-    RecordArgument, build_value_error, decode_kind, encode_certificate, encode_entry,
+    RecordArgument, build_value_error, decode_entry, decode_kind, encode_certificate, encode_entry,
 };
 
 #[pyclass(frozen, module = "kiravale._native")]
@@ -64,6 +65,7 @@ struct Settings<'py> {
     allow_stale: bool,
     max_pending_requests: usize,
     replica: Option<(String, [u8; 32])>,
+    encryption_keys: Vec<[u8; 32]>,
 }
 
 #[pymethods]
@@ -235,6 +237,15 @@ impl Client {
         })
     }
 
+    fn decrypt_payload(
+        &self,
+        entry: (u64, u64, u64, &[u8]),
+        responder: Responder,
+    ) -> PyResult<Call> {
+        let entry = decode_entry(entry)?;
+        self.spawn_read(responder, async move |client| client.decrypt_payload(&entry).await)
+    }
+
     fn get_entry(&self, position: u64, responder: Responder) -> PyResult<Call> {
         self.spawn_read(responder, async move |client| {
             Ok(client.get_entry(Position(position)).await?.map(encode_certificate))
@@ -379,6 +390,12 @@ impl Settings<'_> {
             allow_stale: self.allow_stale,
             max_pending_requests: self.max_pending_requests,
             replica: self.replica.clone().map(build_replica),
+            encryption_keys: self
+                .encryption_keys
+                .iter()
+                .copied()
+                .map(EncryptionKey::from_bytes)
+                .collect(),
             read_observer: Some(evidence),
             ..ClientConfig::default()
         }

@@ -4,7 +4,10 @@
 use bytes::Bytes;
 use kiravale_client::{Error, Record, RejectionReason};
 use kiravale_types::encoding::{decode, encode, parse_json};
-use kiravale_types::{CommitCertificate, Entry, EntryKind, RequestError, RequestId};
+use kiravale_types::{
+    CommitCertificate, Entry, EntryKind, Height, Position, Request, RequestError, RequestId,
+    Timestamp,
+};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -17,27 +20,28 @@ pub type EncodedCertificate = (EncodedEntry, Vec<u8>, Vec<u8>);
 type EncodedError = (&'static str, String, Option<EncodedCertificate>);
 
 /// A record that is extracted from a tuple of its request id, kind, trade id, payload, `after`,
-/// and stream updates as JSON.
+/// stream updates as JSON, and recipients.
 pub struct RecordArgument(pub Record);
 
 impl<'py> FromPyObject<'_, 'py> for RecordArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (request_id, kind, trade_id, payload, after, streams): (
+        let (request_id, kind, trade_id, payload, after, streams, recipients): (
             _,
             _,
             _,
             Bound<'py, PyBytes>,
             Option<_>,
             Option<String>,
+            _,
         ) = object.extract()?;
         // Without the copy, the client's thread would hold a Python object.
         let payload = Bytes::copy_from_slice(payload.as_bytes());
         let (request_id, kind) = (RequestId(request_id), decode_kind(kind)?);
         let streams = streams.as_deref().map(parse_json).transpose().map_err(build_value_error)?;
         let (after, streams) = (after.map(RequestId), streams.unwrap_or_default());
-        Ok(Self(Record { request_id, kind, trade_id, payload, after, streams }))
+        Ok(Self(Record { request_id, kind, trade_id, payload, after, streams, recipients }))
     }
 }
 
@@ -51,6 +55,18 @@ pub fn build_value_error(cause: impl ToString) -> PyErr {
 
 pub fn encode_entry(entry: &Entry) -> EncodedEntry {
     (entry.position.0, entry.height.0, entry.timestamp.0, entry.request.as_bytes().clone())
+}
+
+pub fn decode_entry(
+    (position, height, timestamp, request): (u64, u64, u64, &[u8]),
+) -> PyResult<Entry> {
+    let request = Request::parse(Bytes::copy_from_slice(request)).map_err(build_value_error)?;
+    Ok(Entry {
+        position: Position(position),
+        height: Height(height),
+        timestamp: Timestamp(timestamp),
+        request,
+    })
 }
 
 pub fn encode_certificate(certificate: CommitCertificate) -> EncodedCertificate {
@@ -86,6 +102,8 @@ pub fn encode_error(error: Error) -> EncodedError {
         | Error::Filter(_)
         | Error::Rejected { .. } => "FormatError",
         Error::Expired | Error::ClockBehind(_) => "ExpiredError",
+        Error::Encryption(_) => "EncryptionError",
+        Error::Decryption(_) => "DecryptionError",
         Error::PredecessorFailed => "PredecessorFailedError",
         Error::EvidenceRejected { .. } => "VerificationError",
         Error::Refused { .. }

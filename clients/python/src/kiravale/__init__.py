@@ -6,9 +6,12 @@ from kiravale.committee import CertifiedHead
 from kiravale.config import ClientConfig, Replica
 from kiravale.consortium import Consortium
 from kiravale.encoding import format_json, parse_json, read_json_file
+from kiravale.encryption_key import EncryptionKey
 from kiravale.errors import (
     ClosedError,
     ConflictError,
+    DecryptionError,
+    EncryptionError,
     ExpiredError,
     FormatError,
     KiravaleError,
@@ -39,6 +42,9 @@ __all__ = [
     "CommitCertificate",
     "ConflictError",
     "Consortium",
+    "DecryptionError",
+    "EncryptionError",
+    "EncryptionKey",
     "Entry",
     "EntryKind",
     "EntryRange",

@@ -4,8 +4,8 @@ from typing import Any, Self, TypeAlias, TypedDict, final, type_check_only
 
 __all__ = ["Call", "Client", "EventRoute", "Mailbox", "SigningRequest", "Subscription"]
 
-#: The request id, kind, trade id, payload, `after`, and the stream updates as JSON.
-_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None, str | None]
+#: The request id, kind, trade id, payload, `after`, stream updates as JSON, and recipients.
+_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None]
 
 @type_check_only
 class _Settings(TypedDict):
@@ -22,6 +22,7 @@ class _Settings(TypedDict):
     allow_stale: bool
     max_pending_requests: int
     replica: tuple[str, bytes] | None
+    encryption_keys: list[bytes]
 
 @final
 class Mailbox:
@@ -69,6 +70,9 @@ class Client:
     def find_request(self, request_id: bytes, responder: EventRoute) -> Call: ...
     def find_member(self, key: bytes, responder: EventRoute) -> Call: ...
     def attribute_certificate(self, certificate_json: str, responder: EventRoute) -> Call: ...
+    def decrypt_payload(
+        self, entry: tuple[int, int, int, bytes], responder: EventRoute
+    ) -> Call: ...
     def get_entry(self, position: int, responder: EventRoute) -> Call: ...
     def read_range(self, start: int, max_count: int, responder: EventRoute) -> Call: ...
     def get_head(self, responder: EventRoute) -> Call: ...

@@ -23,7 +23,7 @@ from kiravale.consortium import Consortium
 from kiravale.encoding import decode_binary, encode_binary, format_json, parse_json
 from kiravale.errors import FormatError, KiravaleError, SignerError
 from kiravale.evidence import Evidence
-from kiravale.request import EntryKind, Record
+from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
 from kiravale.stream_proof import StreamProof, StreamStatus, build_status
@@ -82,6 +82,7 @@ class Session:
                 "allow_stale": config.allow_stale,
                 "max_pending_requests": config.max_pending_requests,
                 "replica": (replica.address, replica.public_key) if replica else None,
+                "encryption_keys": [key._secret for key in config.encryption_keys],
             }
         )
 
@@ -158,6 +159,11 @@ class Session:
         text = format_json(check_type("certificate", certificate, CommitCertificate))
         start_call = partial(self.native.attribute_certificate, text)
         return Operation(start_call, partial(parse_json, CommitCertificate))
+
+    def decrypt_payload(self, entry: Entry) -> Operation[bytes]:
+        request = check_type("entry", entry, Entry).request.encode_bytes()
+        fields = entry.position, entry.height, entry.timestamp, request
+        return Operation(partial(self.native.decrypt_payload, fields), bytes)
 
     def get_entry(self, position: int) -> Operation[CommitCertificate | None]:
         start_call = partial(self.native.get_entry, check_integer("position", position))

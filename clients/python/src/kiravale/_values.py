@@ -24,7 +24,7 @@ from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
 from kiravale.stream import StreamUpdate
 
-EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None]
+EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None]
 EncodedEntry = tuple[int, int, int, bytes]
 EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
 
@@ -47,6 +47,11 @@ def encode_record(record: Record) -> EncodedRecord:
         None
         if record.streams == ()
         else json.dumps(list(map(_encode_update, check_iterable("streams", record.streams)))),
+        None
+        if record.recipients is None
+        else [
+            check_text("recipient", it) for it in check_iterable("recipients", record.recipients)
+        ],
     )
 
 
@@ -110,4 +115,8 @@ def decode_error(
     class_name: str, message: str, certificate: EncodedCertificate | None
 ) -> errors.KiravaleError:
     error_type: type[errors.KiravaleError] = getattr(errors, class_name)
-    return error_type(decode_certificate(certificate) if certificate else message)
+    error = error_type(decode_certificate(certificate) if certificate else message)
+    if error_type is errors.ConflictError:
+        # The core's message also explains a conflict with an encrypted record.
+        error.args = (message,)
+    return error

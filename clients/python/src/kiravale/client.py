@@ -110,6 +110,10 @@ class AsyncClient:
         """Returns version 2, which also proves `member` and needs only the genesis file."""
         return await self._run_operation(self._session.attribute_certificate(certificate))
 
+    async def decrypt_payload(self, entry: Entry) -> bytes:
+        """Returns a plain payload unchanged. Any sender can cause `DecryptionError`."""
+        return await self._run_operation(self._session.decrypt_payload(entry))
+
     async def get_entry(self, position: int) -> CommitCertificate | None:
         """Returns `None` if the ledger ends before `position`."""
         return await self._run_operation(self._session.get_entry(position))

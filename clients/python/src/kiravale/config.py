@@ -1,15 +1,17 @@
 """The settings of a client."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from kiravale._arguments import (
     check_callable,
     check_duration,
     check_integer,
+    check_iterable,
     check_text,
     check_type,
 )
+from kiravale.encryption_key import EncryptionKey
 from kiravale.errors import FormatError
 from kiravale.evidence import Evidence
 
@@ -49,6 +51,8 @@ class ClientConfig:
     read_retry_period_s: float = 10
     #: Whether an absence or a timeline may reflect an old head, and so needs no quorum.
     allow_stale: bool = False
+    #: The current and the replaced encryption keys of the member or auditor.
+    encryption_keys: Sequence[EncryptionKey] = ()
 
     def __post_init__(self) -> None:
         if self.home_member is not None:
@@ -64,3 +68,6 @@ class ClientConfig:
             check_callable("on_evidence", self.on_evidence)
         check_duration("read_retry_period_s", self.read_retry_period_s)
         check_type("allow_stale", self.allow_stale, bool)
+        keys = check_iterable("encryption_keys", self.encryption_keys)
+        checked_keys = tuple(check_type("encryption_key", key, EncryptionKey) for key in keys)
+        object.__setattr__(self, "encryption_keys", checked_keys)

@@ -58,6 +58,14 @@ class StreamRejectedError(KiravaleError):
         return type(self), (self.certificate,), self.__dict__
 
 
+class EncryptionError(KiravaleError):
+    """The record cannot be encrypted for its recipients. It was not sent."""
+
+
+class DecryptionError(KiravaleError):
+    """No encryption key of the client is a recipient's, or the record's sender is faulty."""
+
+
 class ExpiredError(KiravaleError):
     """The request never commits: f + 1 validators report it absent after `expires_at`."""
 

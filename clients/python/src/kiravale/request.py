@@ -93,6 +93,8 @@ class Record:
     after: UUID | None = None
     #: Up to 8 streams. If a condition fails, none changes, and `StreamRejectedError` is raised.
     streams: Sequence[StreamUpdate] = field(default=(), hash=False)
+    #: The names for whom it is encrypted, besides the sender's member. `None` sends it plain.
+    recipients: Sequence[str] | None = field(default=None, hash=False)
 
     def __post_init__(self) -> None:
         # A submission checks the other fields, and needs the id to list the record as failed.

@@ -16,6 +16,14 @@ from kiravale.errors import FormatError, SignerError
 _MAX_KEY_FILE_BYTES = 4096
 
 
+def read_private_key(path: FilePath, password: bytes | None) -> object:
+    password = None if password is None else check_bytes("password", password)
+    try:
+        return load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
+    except (ValueError, TypeError, UnsupportedAlgorithm) as error:
+        raise FormatError(f'cannot read key file "{path}": {error}') from None
+
+
 class Signer:
     """An Ed25519 key, which may be held by a hardware module or a remote service.
 
@@ -36,11 +44,7 @@ class Signer:
     @classmethod
     def read_key_file(cls, path: FilePath, password: bytes | None = None) -> Self:
         """Reads a PKCS#8 PEM file, as `kiravale keygen` and `openssl genpkey` write it."""
-        password = None if password is None else check_bytes("password", password)
-        try:
-            key = load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
-        except (ValueError, TypeError, UnsupportedAlgorithm) as error:
-            raise FormatError(f'cannot read key file "{path}": {error}') from None
+        key = read_private_key(path, password)
         if not isinstance(key, Ed25519PrivateKey):
             raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected Ed25519')
         signer = cls(key.public_key().public_bytes_raw(), key.sign)

@@ -73,6 +73,9 @@ class Client:
     ) -> CommitCertificate:
         return self._run_operation(self._session.attribute_certificate(certificate), timeout_s)
 
+    def decrypt_payload(self, entry: Entry, timeout_s: float | None = 30) -> bytes:
+        return self._run_operation(self._session.decrypt_payload(entry), timeout_s)
+
     def get_entry(self, position: int, timeout_s: float | None = 30) -> CommitCertificate | None:
         return self._run_operation(self._session.get_entry(position), timeout_s)
 

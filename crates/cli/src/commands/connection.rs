@@ -13,6 +13,7 @@ use rand::seq::SliceRandom;
 
 use super::GenesisArgument;
 use super::freshness::FreshnessArguments;
+use crate::encryption::EncryptionArguments;
 use crate::signals::StopSignals;
 
 #[derive(clap::Args)]
@@ -78,6 +79,15 @@ impl ConnectionArguments {
     /// Reads the files. The client connects at its first call.
     pub fn open_connection(&self) -> Result<Connection> {
         self.open_configured_connection(ClientConfig::default())
+    }
+
+    /// Like [`Self::open_connection`], for a command that takes `--encryption-key`.
+    pub(super) fn open_encrypting_connection(
+        &self,
+        arguments: &EncryptionArguments,
+    ) -> Result<Connection> {
+        let encryption_keys = arguments.read_keys()?;
+        self.open_configured_connection(ClientConfig { encryption_keys, ..ClientConfig::default() })
     }
 
     /// Like [`Self::open_connection`], for a command that takes `--allow-stale`.

@@ -9,6 +9,7 @@ use kiravale_gateway::{Gateway, GatewayConfig, MAX_PENDING_RECORD_COUNT, TlsIden
 use tokio::sync::Notify;
 
 use super::connection::ConnectionArguments;
+use crate::encryption::EncryptionArguments;
 use crate::output::{escape_text, print_line};
 use crate::signals::StopSignals;
 
@@ -36,12 +37,14 @@ pub struct Arguments {
     max_pending_records: u64,
     #[command(flatten)]
     connection: ConnectionArguments,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
 }
 
 pub async fn run_gateway(arguments: &Arguments) -> Result<()> {
     kiravale_node::raise_open_file_limit();
     let tls_paths = arguments.tls_certificate.as_deref().zip(arguments.tls_key.as_deref());
-    let connection = arguments.connection.open_connection()?;
+    let connection = arguments.connection.open_encrypting_connection(&arguments.encryption)?;
     let config = GatewayConfig {
         listen_address: arguments.listen_address.clone(),
         tls: tls_paths.map(|(chain, key)| TlsIdentity::read_files(chain, key)).transpose()?,

@@ -1,6 +1,7 @@
 //! `kiravale get`.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::{Consortium, Error, RequestOutcome, ValidatorClient};
@@ -9,11 +10,20 @@ use kiravale_types::{CommitCertificate, Position, PublicKey, RequestId, RequestK
 use super::connection::Connection;
 use super::freshness::FreshnessArguments;
 use super::stored_history::{Selection, SourceArguments};
-use crate::record::{RecordArguments, RecordOutput, require_record};
+use crate::record::{RecordArguments, require_record};
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("selector").required(true))]
 pub struct Arguments {
+    #[command(flatten)]
+    entry: EntryArguments,
+    #[command(flatten)]
+    record: RecordArguments,
+}
+
+/// Selects one entry, and where it is read.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("selector").required(true))]
+pub(super) struct EntryArguments {
     /// The position of the entry, from 0
     #[arg(long, group = "selector")]
     position: Option<u64>,
@@ -27,16 +37,30 @@ pub struct Arguments {
     freshness: FreshnessArguments,
     #[command(flatten)]
     source: SourceArguments,
-    #[command(flatten)]
-    record: RecordArguments,
 }
 
-pub async fn get_record(arguments: &Arguments) -> Result<()> {
-    if let Some(path) = &arguments.source.from {
-        return get_stored_record(arguments, path);
+/// A look-up by request id succeeds only if the request is recorded.
+pub async fn get_record(Arguments { entry, record }: &Arguments) -> Result<()> {
+    let output = record.open_output()?;
+    let (certificate, consortium) = entry.find_certificate().await?;
+    output.write_record(&certificate, &consortium)?;
+    entry.request_id.map_or(Ok(()), |_| require_record(&certificate, &consortium))
+}
+
+impl EntryArguments {
+    /// Returns the verified certificate, and a consortium that knows its validator set and member.
+    pub async fn find_certificate(&self) -> Result<(CommitCertificate, Arc<Consortium>)> {
+        match &self.source.from {
+            Some(path) => find_stored_certificate(self, path),
+            None => fetch_certificate(self).await,
+        }
     }
+}
+
+async fn fetch_certificate(
+    arguments: &EntryArguments,
+) -> Result<(CommitCertificate, Arc<Consortium>)> {
     let connection = arguments.source.connection.open_read_connection(&arguments.freshness)?;
-    let output = arguments.record.open_output()?;
     let certificate = match (arguments.position, arguments.request_id) {
         (Some(position), _) => {
             connection.wait_for_response(get_by_position(&connection, Position(position))).await??
@@ -48,11 +72,13 @@ pub async fn get_record(arguments: &Arguments) -> Result<()> {
         (None, None) => unreachable!("the selector group is required"),
     };
     connection.wait_for_response(connection.client.fetch_members([&certificate.entry])).await??;
-    write_entry(arguments, output, &certificate, connection.get_consortium())
+    Ok((certificate, connection.consortium))
 }
 
-fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
-    let output = arguments.record.open_output()?;
+fn find_stored_certificate(
+    arguments: &EntryArguments,
+    path: &Path,
+) -> Result<(CommitCertificate, Arc<Consortium>)> {
     let selection = Selection::search_history(path, &arguments.source, |entry| {
         arguments.position == Some(entry.position.0)
             || arguments.request_id == Some(entry.request.get_key().request_id)
@@ -75,18 +101,7 @@ fn get_stored_record(arguments: &Arguments, path: &Path) -> Result<()> {
         let count = end - start;
         format!("found no such entry in {path:?}, which has {count} entries from position {start}")
     })?;
-    write_entry(arguments, output, &record, &selection.consortium)
-}
-
-/// A look-up by request id succeeds only if the request is recorded.
-fn write_entry(
-    arguments: &Arguments,
-    output: RecordOutput,
-    certificate: &CommitCertificate,
-    consortium: &Consortium,
-) -> Result<()> {
-    output.write_record(certificate, consortium)?;
-    arguments.request_id.map_or(Ok(()), |_| require_record(certificate, consortium))
+    Ok((record, selection.consortium))
 }
 
 pub(super) async fn get_by_position(

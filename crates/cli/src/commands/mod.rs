@@ -9,6 +9,7 @@ pub mod console;
 pub mod demo;
 pub mod describe;
 pub mod devnet;
+pub mod disclose;
 pub mod doctor;
 pub mod evidence;
 pub mod export;

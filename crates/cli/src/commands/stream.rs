@@ -3,12 +3,13 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use kiravale_client::Consortium;
+use kiravale_client::{Consortium, EncryptionKey};
 use kiravale_types::stream::{StreamId, StreamProof, StreamUpdate, Writers};
 use kiravale_types::{CommitCertificate, Committee, Height, Position, Timestamp};
 
 use super::connection::ConnectionArguments;
 use super::freshness::FreshnessArguments;
+use crate::encryption::{DecryptedCertificate, EncryptionArguments};
 use crate::output::{OutputFile, escape_text, print_json, print_line};
 use crate::record::{format_kind, format_timestamp};
 
@@ -31,6 +32,8 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     freshness: FreshnessArguments,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -66,11 +69,12 @@ pub struct StreamReport<'a> {
     head_height: Height,
     head_timestamp: Timestamp,
     end_position: Position,
-    entries: &'a [CommitCertificate],
+    entries: Vec<DecryptedCertificate<'a>>,
 }
 
 pub async fn print_stream(arguments: &Arguments) -> Result<()> {
     let connection = arguments.connection.open_read_connection(&arguments.freshness)?;
+    let keys = arguments.encryption.read_keys()?;
     let proof_file = arguments.proof_output.as_deref().map(OutputFile::create).transpose()?;
     let (name, client) = (&arguments.name, &connection.client);
     let (status, entries) = if arguments.last {
@@ -92,15 +96,22 @@ pub async fn print_stream(arguments: &Arguments) -> Result<()> {
     };
     let header = status.head.map(|head| head.header);
     let committee = connection.get_consortium().get_committee();
-    StreamReport::new(name, status.id, header, &entries, &committee)
+    StreamReport::new(name, status.id, header, &entries, connection.get_consortium(), &keys)
         .print_report(&committee, arguments.json)
 }
 
 /// Verifies `proof` offline, and prints what it shows.
-pub fn verify_proof(proof: &StreamProof, consortium: &Consortium, is_json: bool) -> Result<()> {
+pub fn verify_proof(
+    proof: &StreamProof,
+    consortium: &Consortium,
+    keys: &[EncryptionKey],
+    is_json: bool,
+) -> Result<()> {
     let stream = proof.verify(&consortium.get_committee())?;
     let header = proof.head.as_ref().map(|head| head.header);
-    StreamReport::new(&proof.name, stream.id, header, &proof.entries, &stream.committee)
+    let consortium =
+        Consortium::from_committee(consortium.get_genesis().clone(), stream.committee.clone());
+    StreamReport::new(&proof.name, stream.id, header, &proof.entries, &consortium, keys)
         .print_report(&stream.committee, is_json)
 }
 
@@ -136,8 +147,10 @@ impl<'a> StreamReport<'a> {
         stream_id: StreamId,
         header: Option<kiravale_types::Header>,
         entries: &'a [CommitCertificate],
-        committee: &Committee,
+        consortium: &Consortium,
+        keys: &[EncryptionKey],
     ) -> Self {
+        let committee = &consortium.get_committee();
         let state = entries.last().and_then(|last| last.entry.find_stream_state(&stream_id));
         Self {
             name,
@@ -147,7 +160,10 @@ impl<'a> StreamReport<'a> {
             head_height: header.map_or(Height(0), |header| header.height),
             head_timestamp: header.map_or(Timestamp(0), |header| header.timestamp),
             end_position: Position(header.map_or(0, |header| header.entry_count)),
-            entries,
+            entries: entries
+                .iter()
+                .map(|it| DecryptedCertificate::new(it, consortium, keys))
+                .collect(),
         }
     }
 
@@ -170,16 +186,18 @@ impl<'a> StreamReport<'a> {
             format_timestamp(self.head_timestamp),
             self.end_position
         ))?;
-        for CommitCertificate { entry, .. } in self.entries {
+        for decrypted in &self.entries {
+            let entry = &decrypted.certificate.entry;
             let state = entry.find_stream_state(&self.stream_id).expect("the entry is verified");
             print_line(format_args!(
-                "{:>6}  position {}  {}  {}  {}  {}",
+                "{:>6}  position {}  {}  {}  {}  {}{}",
                 state.version,
                 entry.position,
                 format_timestamp(entry.timestamp),
                 format_kind(entry.request.get_kind()),
                 escape_text(&committee.format_member(state.last_writer)),
                 escape_text(entry.request.get_trade_id()),
+                decrypted.format_suffix(),
             ))?;
         }
         Ok(())

@@ -6,11 +6,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::TryStreamExt;
 use kiravale_client::Error;
+use kiravale_client::encryption::DecryptionReport;
 use kiravale_types::{Entry, Position};
 
 use super::connection::ConnectionArguments;
 use super::export::FilterArguments;
 use super::freshness::report_outages;
+use crate::encryption::EncryptionArguments;
 use crate::output::print_json_lines;
 use crate::signals::StopSignals;
 
@@ -27,6 +29,8 @@ pub struct Arguments {
     #[command(flatten)]
     filter: FilterArguments,
     #[command(flatten)]
+    encryption: EncryptionArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
@@ -35,11 +39,14 @@ struct AttributedEntry {
     #[serde(flatten)]
     entry: Entry,
     member: Option<String>,
+    #[serde(flatten)]
+    decryption: Option<DecryptionReport>,
 }
 
 pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     let times = arguments.filter.get_times()?;
     let connection = arguments.connection.open_connection()?;
+    let keys = arguments.encryption.read_keys()?;
     // A subscription waits for validators without a timeout, so an unreachable ledger must show here.
     connection.wait_for_response(connection.client.get_head()).await??;
     let (start, filter) = (Position(arguments.start_position), arguments.filter.build_filter());
@@ -55,6 +62,9 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
             }
             let entries = update.entries.into_iter().map(|entry| AttributedEntry {
                 member: connection.get_consortium().find_member(&entry.request.get_client()),
+                decryption: DecryptionReport::new(&entry.request, || {
+                    connection.get_consortium().decrypt_payload(&entry.request, &keys)
+                }),
                 entry,
             });
             if !print_json_lines(&entries.collect::<Vec<_>>())? {

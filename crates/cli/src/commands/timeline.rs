@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
+use kiravale_client::Consortium;
 use kiravale_types::{CommitCertificate, Entry, Position, check_trade_id};
 
 use super::freshness::FreshnessArguments;
 use super::stored_history::{Selection, SourceArguments};
+use crate::encryption::{DecryptedCertificate, EncryptionArguments};
 use crate::output::{escape_text, print_json_lines, print_line};
 use crate::record::{UNPROVEN_MEMBER, format_kind, format_timestamp};
 
@@ -22,13 +24,18 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    encryption: EncryptionArguments,
+    #[command(flatten)]
     source: SourceArguments,
 }
 
 pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     let (start, mut entry_count) = (Position(arguments.start_position), 0);
+    let keys = arguments.encryption.read_keys()?;
     // Returns whether standard output is still open.
-    let mut print_entries = |certificates: &[CommitCertificate]| {
+    let mut print_entries = |certificates: &[CommitCertificate], consortium: &Consortium| {
+        let decrypt = |certificate| DecryptedCertificate::new(certificate, consortium, &keys);
+        let certificates = &Vec::from_iter(certificates.iter().map(decrypt));
         entry_count += certificates.len();
         if arguments.json || certificates.is_empty() {
             print_json_lines(certificates)
@@ -56,7 +63,7 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
         }
         end = Position(selection.positions.end);
         for entry in &selection.entries {
-            if !print_entries(&[selection.build_certificate(entry)])? {
+            if !print_entries(&[selection.build_certificate(entry)], &selection.consortium)? {
                 return Ok(());
             }
         }
@@ -70,7 +77,8 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
             let entries = page.entries.iter().map(|it| &it.entry);
             connection.limit_wait(connection.client.fetch_members(entries)).await??;
             let attribute = |it| connection.get_consortium().attribute_certificate(it);
-            if !print_entries(&Vec::from_iter(page.entries.into_iter().map(attribute)))? {
+            let certificates = Vec::from_iter(page.entries.into_iter().map(attribute));
+            if !print_entries(&certificates, connection.get_consortium())? {
                 return Ok(());
             }
         }
@@ -87,10 +95,14 @@ pub async fn print_timeline(arguments: &Arguments) -> Result<()> {
     print_line(format_args!("{entry_count} entries of trade {trade_id} before position {end}"))
 }
 
-fn format_entry(certificate: &CommitCertificate) -> String {
+fn format_entry(decrypted: &DecryptedCertificate) -> String {
+    let (certificate, suffix) = (decrypted.certificate, decrypted.format_suffix());
     let Entry { position, timestamp, request, .. } = &certificate.entry;
     let member = escape_text(certificate.member.as_deref().unwrap_or(UNPROVEN_MEMBER));
     let (time, kind) = (format_timestamp(*timestamp), format_kind(request.get_kind()));
     let (request_id, length) = (request.get_key().request_id, request.get_payload().len());
-    format!("{:>10}  {time}  {kind:<16}  {request_id}  {length} bytes  {member}", position.0)
+    format!(
+        "{:>10}  {time}  {kind:<16}  {request_id}  {length} bytes  {member}{suffix}",
+        position.0
+    )
 }

@@ -4,7 +4,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_client::Consortium;
+use kiravale_client::encryption::Disclosure;
 use kiravale_types::encoding::{parse_json, parse_strict_json};
 use kiravale_types::evidence::{Evidence, EvidenceError};
 use kiravale_types::stream::{StreamProof, StreamProofError};
@@ -15,13 +17,19 @@ use serde_json::json;
 
 use super::GenesisArgument;
 use super::stream::{MAX_PROOF_BYTES, PROOF_PREFIX, verify_proof};
+use crate::attachment::SaltArgument;
 use crate::output::{escape_text, print_json, print_line};
 use crate::record::RecordArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The JSON file of a commit certificate, of a stream proof or of evidence
+    /// The JSON file of a commit certificate, a disclosure, a stream proof or evidence
     file: PathBuf,
+    /// Also verify that this document is the record's attachment
+    #[arg(long, value_name = "FILE")]
+    attachment: Option<PathBuf>,
+    #[command(flatten)]
+    salt: SaltArgument,
     #[command(flatten)]
     genesis: GenesisArgument,
     #[command(flatten)]
@@ -34,27 +42,37 @@ pub struct Undecided;
 
 enum Document {
     Certificate(CommitCertificate),
+    Disclosure(Disclosure),
     Evidence(Box<Evidence>),
     StreamProof(StreamProof),
 }
 
-/// The keys that only evidence, and only a stream proof, has.
+/// The keys that only evidence, a stream proof and a disclosure have, respectively.
 #[derive(serde::Deserialize)]
 struct DocumentKeys {
     offense: Option<IgnoredAny>,
     receipts: Option<IgnoredAny>,
+    content_key: Option<IgnoredAny>,
 }
 
 pub fn verify_file(arguments: &Arguments) -> Result<()> {
     let consortium = arguments.genesis.open_consortium()?;
     let (path, committee) = (&arguments.file, consortium.get_committee());
     match read_document(path)? {
+        Document::StreamProof(_) | Document::Evidence(_) if arguments.attachment.is_some() => {
+            bail!("--attachment needs a certificate or a disclosure, and {path:?} is neither")
+        }
         Document::StreamProof(proof) => {
             ensure!(
                 !arguments.record.has_output_file(),
                 "{path:?} is a stream proof, which has no single record"
             );
-            let result = verify_proof(&proof, &consortium, arguments.record.json);
+            let result = verify_proof(
+                &proof,
+                &consortium,
+                &arguments.record.encryption.read_keys()?,
+                arguments.record.json,
+            );
             result.map_err(|error| match error.downcast_ref() {
                 Some(StreamProofError::Certificate(CertificateError::ValidatorSet(_))) => {
                     error.context(Undecided)
@@ -63,22 +81,47 @@ pub fn verify_file(arguments: &Arguments) -> Result<()> {
             })
         }
         Document::Certificate(certificate) => {
-            let ledger_id = committee.get_ledger_id();
-            let result = certificate.verify(&committee);
-            let is_undecided = matches!(result, Err(CertificateError::ValidatorSet(_)));
-            let result = result.with_context(|| {
-                format!("certificate {path:?} is not valid for ledger {ledger_id}")
-            });
-            if is_undecided {
-                result.context(Undecided)?
-            } else {
-                result?
-            }
-            arguments.record.open_output()?.write_record(&certificate, &consortium)
+            verify_record(arguments, &certificate, None, &consortium)
+        }
+        Document::Disclosure(disclosure) => {
+            verify_record(arguments, &disclosure.certificate, Some(&disclosure), &consortium)
         }
         Document::Evidence(evidence) => {
             verify_evidence(path, &evidence, &committee, &arguments.record)
         }
+    }
+}
+
+fn verify_record(
+    arguments: &Arguments,
+    certificate: &CommitCertificate,
+    disclosure: Option<&Disclosure>,
+    consortium: &Consortium,
+) -> Result<()> {
+    let (path, ledger_id) = (&arguments.file, consortium.get_ledger_id());
+    let result = certificate.verify(&consortium.get_committee());
+    let is_undecided = matches!(result, Err(CertificateError::ValidatorSet(_)));
+    let result =
+        result.with_context(|| format!("certificate {path:?} is not valid for ledger {ledger_id}"));
+    if is_undecided {
+        result.context(Undecided)?
+    } else {
+        result?
+    }
+    let plaintext = match disclosure.map(|it| it.decrypt_payload(consortium)) {
+        Some(result) => Ok(result.with_context(|| format!("disclosure {path:?} is not valid"))?),
+        None => {
+            consortium.decrypt_certificate(certificate, &arguments.record.encryption.read_keys()?)
+        }
+    };
+    if let Some(attachment) = &arguments.attachment {
+        arguments.salt.check_payload(attachment, &plaintext.clone()?)?;
+    }
+    let output = arguments.record.open_plaintext_output(disclosure.is_some())?;
+    output.write_decrypted_record(certificate, plaintext, consortium)?;
+    match arguments.attachment.as_ref().filter(|_| !arguments.record.json) {
+        Some(attachment) => print_line(format_args!("  (matches {attachment:?})")),
+        None => Ok(()),
     }
 }
 
@@ -120,6 +163,9 @@ fn parse_document(text: &str) -> serde_json::Result<Document> {
         }
         Ok(DocumentKeys { receipts: Some(_), .. }) => {
             parse_strict_json(text).map(Document::StreamProof)
+        }
+        Ok(DocumentKeys { content_key: Some(_), .. }) => {
+            parse_strict_json(text).map(Document::Disclosure)
         }
         _ => parse_strict_json(text).map(Document::Certificate),
     }

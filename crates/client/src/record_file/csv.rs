@@ -8,15 +8,17 @@ use std::io::BufRead;
 use super::lines::LineReader;
 use super::stream_fields::StreamFields;
 use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name, parse_kind};
+use crate::encryption::parse_recipients;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
-const COLUMN_NAMES: [&str; 10] = [
+const COLUMN_NAMES: [&str; 11] = [
     "kind",
     "trade_id",
     "payload",
     "payload_base64",
     "request_id",
     "after",
+    "recipients",
     "stream",
     "expected_version",
     "writers",
@@ -152,8 +154,16 @@ impl Header {
                 }
             }
         }
-        let [kind, trade_id, payload, payload_base64, request_id, after, stream_cells @ ..] =
-            values;
+        let [
+            kind,
+            trade_id,
+            payload,
+            payload_base64,
+            request_id,
+            after,
+            recipients,
+            stream_cells @ ..,
+        ] = values;
         let streams = StreamFields::parse_cells(stream_cells)?.into_updates()?;
         if self.is_padded && payload.as_ref().is_some_and(|text| text != text.trim_matches(' ')) {
             return Err("the header has spaces around its names, so the spaces around this \
@@ -161,6 +171,17 @@ impl Header {
                 .into());
         }
         let (kind, trade_id) = (kind.unwrap_or_default(), trade_id.unwrap_or_default());
-        Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams })
+        let recipients = recipients.filter(|text| !text.trim().is_empty());
+        let recipients = recipients.as_deref().map(parse_recipients).transpose()?;
+        Ok(Fields {
+            kind,
+            trade_id,
+            payload,
+            payload_base64,
+            request_id,
+            after,
+            streams,
+            recipients,
+        })
     }
 }

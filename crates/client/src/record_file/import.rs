@@ -3,8 +3,11 @@
 //! The opening record's request id depends only on the import id, so a member has at most one (R2).
 //! Its `after` is a label that hashes all rows. A run submits it before any other row, and continues
 //! only if the recorded label is that of its own rows.
+//!
+//! A public hash of an encrypted row would confirm a guess of its plaintext. So such a row's id covers
+//! only its public fields, and the hash of all rows is in the encrypted payload of a marker.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::hash::BuildHasher;
 use std::str::FromStr;
 
@@ -32,6 +35,7 @@ pub struct Import {
     opening_row: Option<Record>,
     /// Those of the rows before `opening_row`. A collision only selects a later row.
     trade_hashes: HashSet<u64>,
+    has_encrypted_row: bool,
 }
 
 impl FromStr for ImportId {
@@ -66,7 +70,13 @@ impl ImportId {
 impl Import {
     /// Returns an import without rows.
     pub fn new(id: ImportId) -> Self {
-        Self { id, row_sum: 0, opening_row: None, trade_hashes: HashSet::new() }
+        Self {
+            id,
+            row_sum: 0,
+            opening_row: None,
+            trade_hashes: HashSet::new(),
+            has_encrypted_row: false,
+        }
     }
 
     /// Returns the argument of [`Import::new`].
@@ -76,10 +86,17 @@ impl Import {
 
     /// Adds the next row of a [`super::RecordReader`] that has this import's id.
     pub fn add_row(&mut self, Row { record, has_derived_id, is_text, .. }: &Row) {
-        let Record { request_id, kind, trade_id, payload, streams, .. } = record;
-        // A derived id already covers the content.
-        let content =
-            (!has_derived_id).then(|| hash_content(*kind, trade_id, payload, *is_text, streams));
+        let Record { request_id, kind, trade_id, payload, streams, recipients, .. } = record;
+        let hash_row = || hash_content(*kind, trade_id, payload, *is_text, streams);
+        let content = match recipients {
+            Some(names) => Some(Digest::hash_value(
+                "kiravale/encrypted-row/v1",
+                &(hash_row(), BTreeSet::from_iter(names)),
+            )),
+            // A derived id already covers the content.
+            None => (!has_derived_id).then(hash_row),
+        };
+        self.has_encrypted_row |= recipients.is_some();
         let digest = Digest::hash_value("kiravale/import-summand/v1", &(request_id, content));
         let summand = u128::from_le_bytes(RequestId::from_digest(&digest).0);
         self.row_sum = self.row_sum.wrapping_add(summand);
@@ -95,8 +112,11 @@ impl Import {
 
     /// Submits this import's opening record, and returns the one that the ledger has for its id.
     pub async fn submit_opening_record(&self, client: &Client) -> Result<CommitCertificate, Error> {
-        let (record, label) = self.build_opening_record();
-        let dependency = Dependency { after: Some(label), hint: None };
+        let (record, after) = match self.build_opening_record() {
+            _ if self.has_encrypted_row => (self.build_encrypted_marker(), None),
+            (record, label) => (record, Some(label)),
+        };
+        let dependency = Dependency { after, hint: None };
         match client.submit_signed(client.sign_record(record, dependency).await?).await {
             Err(Error::Conflict(certificate)) => Ok(*certificate),
             outcome => outcome,
@@ -112,6 +132,24 @@ impl Import {
             self.id.derive_row_id(content, 0)
         });
         row_ids.into_iter().find(|&id| opening_record.get_after() == Some(self.derive_label(id)))
+    }
+
+    /// Like [`Import::match_opening_record`], for an import with encrypted rows.
+    pub fn match_encrypted_marker(
+        &self,
+        client: &Client,
+        opening_record: &Request,
+    ) -> Option<RequestId> {
+        let marker = self.build_encrypted_marker();
+        let is_marker = opening_record.get_kind() == marker.kind
+            && client.has_same_payload(&marker, opening_record);
+        is_marker.then_some(marker.request_id)
+    }
+
+    /// Only the sender can read it.
+    fn build_encrypted_marker(&self) -> Record {
+        let marker = self.build_marker().with_request_id(self.id.derive_opening_id());
+        Record { recipients: Some(Vec::new()), ..marker }
     }
 
     /// Returns the opening record and its `after`.
@@ -138,6 +176,11 @@ impl Import {
         label.0[9] ^= u8::from(label.is_link());
         label
     }
+}
+
+/// Replaces [`hash_content`] in the id of an encrypted row.
+pub(super) fn hash_public_content(kind: EntryKind, trade_id: &str) -> Digest {
+    Digest::hash_value("kiravale/public-row-content/v1", &(kind as u8, trade_id))
 }
 
 /// With `is_text`, the result does not depend on the line ends of `payload`.

@@ -21,11 +21,12 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use self::csv::{Header, has_open_quote, is_row_like};
-use self::import::hash_content;
 pub use self::import::{Import, ImportId};
+use self::import::{hash_content, hash_public_content};
 pub use self::keyed_record::{parse_idempotency_key, parse_keyed_record};
 use self::lines::LineReader;
 use self::stream_fields::StreamFields;
+use crate::encryption::{compute_payload_length, parse_recipients};
 use crate::{Record, StreamUpdate, Writers};
 
 /// The message of the [`RowError`] of each row that has neither a request id nor an import id.
@@ -48,6 +49,7 @@ pub struct RecordReader<R> {
     lines: LineReader<R>,
     format: Format,
     import_id: Option<ImportId>,
+    default_recipients: Option<Vec<String>>,
     /// The line of each request id so far.
     line_numbers: HashMap<RequestId, u64>,
     /// For content that has repeated: its first id, and its number of repetitions.
@@ -93,6 +95,7 @@ struct Fields {
     request_id: Option<String>,
     after: Option<String>,
     streams: Vec<StreamUpdate>,
+    recipients: Option<Vec<String>>,
 }
 
 #[derive(serde::Deserialize)]
@@ -110,6 +113,19 @@ struct JsonRow<'a> {
     expected_version: Option<u64>,
     writers: Option<Writers>,
     streams: Option<Vec<StreamUpdate>>,
+    /// `null` is an error, because an unset variable of the producer must not publish the payload.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    recipients: Option<JsonRecipients>,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(
+    untagged,
+    expecting = "expected recipients to be a list of names, or names separated by commas"
+)]
+enum JsonRecipients {
+    List(Vec<String>),
+    Text(String),
 }
 
 impl<R: BufRead> RecordReader<R> {
@@ -119,10 +135,16 @@ impl<R: BufRead> RecordReader<R> {
             lines: LineReader::new(input),
             format: Format::Unknown,
             import_id,
+            default_recipients: None,
             line_numbers: HashMap::new(),
             repetition_counts: HashMap::new(),
             external_predecessors: HashMap::new(),
         }
+    }
+
+    /// Sets the recipients of each row that names none.
+    pub fn with_recipients(self, default_recipients: Option<Vec<String>>) -> Self {
+        Self { default_recipients, ..self }
     }
 
     /// The outer error ends the file, and the inner one only its row.
@@ -184,7 +206,14 @@ impl<R: BufRead> RecordReader<R> {
         let is_text = fields.payload_base64.as_ref().is_none_or(String::is_empty);
         let payload = decode_payload(fields.payload, fields.payload_base64)?;
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
+        let recipients = fields.recipients.or_else(|| self.default_recipients.clone());
+        if let Some(names) = &recipients {
+            compute_payload_length(payload.len(), names.len() + 1).map_err(|it| it.to_string())?;
+        }
         let request_id = match id_text {
+            None if recipients.is_some() => {
+                self.derive_request_id(hash_public_content(kind, &trade_id))?
+            }
             None => self.derive_request_id(hash_content(
                 kind,
                 &trade_id,
@@ -205,6 +234,7 @@ impl<R: BufRead> RecordReader<R> {
             payload: payload.into(),
             after,
             streams: fields.streams,
+            recipients,
         };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
     }
@@ -317,6 +347,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         expected_version,
         writers,
         streams,
+        recipients,
     } = serde_json::from_str(line.trim_end()).map_err(describe)?;
     let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
     let payload_base64 = payload_base64.flatten();
@@ -325,7 +356,12 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
     });
     let payload = payload.transpose().map_err(describe)?;
     let streams = StreamFields { stream, expected_version, writers, streams }.into_updates()?;
-    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams })
+    let recipients = match recipients {
+        Some(JsonRecipients::List(names)) => Some(names),
+        Some(JsonRecipients::Text(text)) => Some(parse_recipients(&text)?),
+        None => None,
+    };
+    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams, recipients })
 }
 
 fn decode_payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, String> {

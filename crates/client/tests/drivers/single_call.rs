@@ -1,14 +1,15 @@
 //! Makes one call of the Rust SDK with default settings, for `clients/python/tests/test_every_call.py`.
 //!
 //! Its arguments are the method, the genesis file, the key file, the file of a document's certificate
-//! and an evidence file.
+//! and an evidence file, beside which `encryption.pem` is.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::{env, fs};
 
 use futures::{StreamExt, TryStreamExt};
 use kiravale_client::{
-    Client, ClientConfig, Consortium, Record, SubscriptionFilter, ValidatorClient,
+    Client, ClientConfig, Consortium, EncryptionKey, Record, SubscriptionFilter, ValidatorClient,
 };
 use kiravale_types::checkpoint::Prefix;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
@@ -27,7 +28,10 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let consortium = Consortium::new(parse_text_file(genesis_path.as_ref(), Genesis::from_json)?);
     let key = Arc::new(read_key_file(key_path.as_ref())?);
-    let client = Client::new(consortium, key, ClientConfig::default())?;
+    let encryption_keys =
+        vec![EncryptionKey::read_file(&Path::new(evidence_path).with_file_name("encryption.pem"))?];
+    let client =
+        Client::new(consortium, key, ClientConfig { encryption_keys, ..ClientConfig::default() })?;
     let certificate: CommitCertificate = serde_json::from_slice(&fs::read(certificate_path)?)?;
     let (entry, request) = (&certificate.entry, &certificate.entry.request);
     let (request_key, trade_id) = (request.get_key(), request.get_trade_id());
@@ -46,6 +50,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             assert!(client.get_outcome(request_key).await?.into_certificate().is_some());
             let absent_key = RequestKey { request_id: RequestId::generate(), ..request_key };
             assert!(client.get_outcome(absent_key).await?.into_certificate().is_none());
+        }
+        "check_recipients" => client.check_recipients(&["member-0".into()]).await?,
+        "decrypt_payload" => {
+            let records = client.get_timeline("LC-secret").await?.entries;
+            assert_eq!(client.decrypt_payload(&records[0].entry).await?, "x");
         }
         "get_entry" => assert!(client.get_entry(entry.position).await?.is_some()),
         "read_range" => assert!(!client.read_range(entry.position, 100).await?.entries.is_empty()),

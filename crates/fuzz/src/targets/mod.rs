@@ -2,6 +2,7 @@
 
 mod client;
 mod consensus;
+mod encryption;
 mod evidence;
 mod exports;
 mod formats;
@@ -26,6 +27,9 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "genesis_file" => Box::new(formats::GenesisTarget),
         "certificate_file" => Box::new(formats::CertificateTarget),
         "stream_proof" => Box::new(stream_proof::StreamProofTarget::new()),
+        "encrypted_payload" => Box::new(encryption::PayloadTarget),
+        "disclosure" => Box::new(encryption::DisclosureTarget::new()),
+        "encryption_key_file" => Box::new(encryption::EncryptionKeyTarget),
         "evidence" => Box::new(evidence::EvidenceTarget),
         "governance_entry" => Box::new(governance::GovernanceEntryTarget::new()),
         "validator_sets_file" => Box::new(governance::HistoryFileTarget::new()),

@@ -6,8 +6,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
+use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt};
-use kiravale_client::Error;
+use kiravale_client::encryption::{DecryptionError, DecryptionReport, EncryptedPayload};
+use kiravale_client::{Error, attachment};
 use kiravale_types::encoding::format_json;
 use kiravale_types::limits::MAX_TRADE_ID_BYTES;
 use kiravale_types::stream::StreamKey;
@@ -60,6 +62,8 @@ struct EntryRow {
     /// The start of the payload, unless it is binary.
     payload_preview: Option<String>,
     is_preview_complete: bool,
+    /// With `decrypted`, the preview and the download are those of the plaintext.
+    encryption: Option<&'static str>,
 }
 
 pub(super) fn build_router() -> Router<Arc<Console>> {
@@ -242,7 +246,9 @@ async fn download_payload(
     State(console): ConsoleState,
     Path(position): Path<u64>,
 ) -> Result<Vec<u8>, ConsoleError> {
-    Ok(console.read_certificate(position).await?.entry.request.get_payload().to_vec())
+    let entry = console.read_certificate(position).await?.entry;
+    console.wait_for_read(console.connection.client.fetch_members([&entry])).await?;
+    Ok(console.decrypt_payload(&entry).as_deref().unwrap_or(entry.request.get_payload()).to_vec())
 }
 
 async fn download_evidence(
@@ -284,9 +290,17 @@ impl Console {
         Some(format!("the validator {accused} {}", evidence.get_kind()))
     }
 
+    fn decrypt_payload(&self, entry: &Entry) -> Result<Bytes, DecryptionError> {
+        self.connection.get_consortium().decrypt_payload(&entry.request, &self.encryption_keys)
+    }
+
     fn build_row(&self, entry: &Entry) -> EntryRow {
         let envelope = entry.request.to_envelope();
-        let text = str::from_utf8(entry.request.get_payload()).ok();
+        let plaintext = self.decrypt_payload(entry);
+        let digest = plaintext.as_deref().ok().and_then(attachment::parse_payload);
+        let attachment =
+            digest.map(|digest| format!("(attachment with the salted digest {digest})"));
+        let text = attachment.as_deref().or_else(|| str::from_utf8(plaintext.as_ref().ok()?).ok());
         let committee = self.connection.get_consortium().get_committee();
         let description = describe_governance(entry).or_else(|| self.describe_evidence(entry));
         let description = description.or_else(|| describe_rejection(entry, &committee));
@@ -306,6 +320,8 @@ impl Console {
             payload_digest: envelope.payload_digest,
             payload_preview: preview.map(str::to_owned),
             is_preview_complete: preview == text,
+            encryption: EncryptedPayload::from_request(&entry.request)
+                .map(|_| DecryptionReport::describe_result(&plaintext)),
         }
     }
 }

@@ -16,6 +16,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use kiravale_client::EncryptionKey;
 use kiravale_node::serve_plain_http;
 use kiravale_types::Digest;
 use tokio::net::TcpListener;
@@ -23,6 +24,7 @@ use tokio::net::TcpListener;
 use self::overview::StatusCache;
 use super::connection::{Connection, ConnectionArguments};
 use crate::commands::freshness::FreshnessArguments;
+use crate::encryption::EncryptionArguments;
 use crate::output::print_line;
 use crate::signals::StopSignals;
 
@@ -51,6 +53,8 @@ pub struct Arguments {
     connection: ConnectionArguments,
     #[command(flatten)]
     freshness: FreshnessArguments,
+    #[command(flatten)]
+    encryption: EncryptionArguments,
     /// The loopback port to listen on [default: any free one]
     #[arg(long)]
     port: Option<u16>,
@@ -59,6 +63,7 @@ pub struct Arguments {
 struct Console {
     connection: Connection,
     statuses: StatusCache,
+    encryption_keys: Vec<EncryptionKey>,
 }
 
 /// A status code, and a message that the page shows as text.
@@ -67,6 +72,7 @@ type ConsoleError = (StatusCode, String);
 pub async fn run_console(arguments: &Arguments) -> Result<()> {
     let mut signals = StopSignals::install()?;
     let connection = arguments.connection.open_read_connection(&arguments.freshness)?;
+    let encryption_keys = arguments.encryption.read_keys()?;
     let port = arguments.port.unwrap_or(0);
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listener.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
@@ -76,7 +82,8 @@ pub async fn run_console(arguments: &Arguments) -> Result<()> {
          ledger with this key. Press Ctrl-C to stop.",
         listener.local_addr()?
     ))?;
-    let console = Arc::new(Console { connection, statuses: StatusCache::default() });
+    let console =
+        Arc::new(Console { connection, encryption_keys, statuses: StatusCache::default() });
     tokio::select! {
         never = serve_plain_http(listener, build_router(console, &session_token)) => match never {},
         _ = signals.receive_signal() => Ok(()),

@@ -127,7 +127,7 @@ pub(super) async fn get_pending_changes(State(console): State<Arc<Console>>) -> 
 }
 
 async fn refresh_status(console: Arc<Console>, validator: ValidatorIndex) {
-    let Console { connection, statuses } = &*console;
+    let Console { connection, statuses, .. } = &*console;
     if std::mem::replace(&mut statuses.0.lock().entry(validator).or_default().is_querying, true) {
         return;
     }

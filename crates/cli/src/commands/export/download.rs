@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kiravale_client::{Client, Consortium, Replica, ValidatorClient, limit_stall};
+use kiravale_client::{Client, Replica, ValidatorClient, limit_stall};
 use kiravale_types::{Entry, Position, ValidatorIndex};
 use tokio::task::JoinHandle;
 use tokio::time::error::Elapsed;
@@ -24,7 +24,7 @@ const MIN_BACKOFF: Duration = Duration::from_secs(4);
 const MAX_BACKOFF: Duration = Duration::from_secs(256);
 
 /// Appends an entry in the output format.
-pub type AppendEntry = fn(&Entry, &Consortium, &mut Vec<u8>);
+pub type AppendEntry = fn(&Entry, &Client, &mut Vec<u8>);
 
 /// Yields the formatted entries in order. Each read is verified and formatted on its own task.
 pub struct Download<'a> {
@@ -181,7 +181,7 @@ async fn read_chunk(
         entries.len() < max_count as usize && request_bytes < TARGET_CHUNK_BYTES / 2;
     client.fetch_members(&entries).await?;
     let mut output = Vec::with_capacity(2 * request_bytes as usize);
-    entries.iter().for_each(|entry| append_entry(entry, client.get_consortium(), &mut output));
+    entries.iter().for_each(|entry| append_entry(entry, &client, &mut output));
     Ok(Chunk {
         output,
         entry_count: entries.len() as u64,

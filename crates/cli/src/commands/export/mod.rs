@@ -10,13 +10,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
-use kiravale_client::{Consortium, SubscriptionFilter};
+use kiravale_client::{Client, SubscriptionFilter};
 use kiravale_types::archive::{self, ArchiveHeader};
 use kiravale_types::{Entry, Position};
 
 use self::download::{AppendEntry, Download};
 pub(super) use self::filter::FilterArguments;
 use super::connection::{Connection, ConnectionArguments};
+use crate::encryption::EncryptionArguments;
 use crate::output::{OutputFile, create_progress_bar};
 use crate::signals::StopSignals;
 
@@ -37,6 +38,8 @@ pub struct Arguments {
     #[arg(long, value_enum, ignore_case = true)]
     format: Option<Format>,
     #[command(flatten)]
+    encryption: EncryptionArguments,
+    #[command(flatten)]
     connection: ConnectionArguments,
 }
 
@@ -52,7 +55,7 @@ enum Format {
 }
 
 pub async fn export_range(arguments: &Arguments) -> Result<()> {
-    let connection = arguments.connection.open_connection()?;
+    let connection = arguments.connection.open_encrypting_connection(&arguments.encryption)?;
     let mut signals = StopSignals::install()?;
     let export = async {
         let Some(path) = &arguments.output else {
@@ -62,7 +65,10 @@ pub async fn export_range(arguments: &Arguments) -> Result<()> {
                 result => result,
             };
         };
-        let mut file = OutputFile::create(path)?;
+        let mut file = match connection.config.encryption_keys.is_empty() {
+            true => OutputFile::create(path)?,
+            false => OutputFile::create_private(path)?,
+        };
         write_entries(arguments, &connection, &mut file).await?;
         file.finish()
     };
@@ -84,6 +90,10 @@ async fn write_entries(
         filter.is_none() || !matches!(format, Format::Archive),
         "an archive holds consecutive entries, so it takes neither --kind nor --member"
     );
+    ensure!(
+        connection.config.encryption_keys.is_empty() || !matches!(format, Format::Archive),
+        "an archive holds the encrypted payloads; pass --encryption-key to `get --from` instead"
+    );
     let positions = select_positions(arguments, connection).await?;
     let append_entry = match format {
         Format::Jsonl => text::append_json_line,
@@ -95,9 +105,7 @@ async fn write_entries(
             let header =
                 connection.limit_wait(build_archive_header(connection, &positions)).await??;
             output.write_all(&header.encode_file_start())?;
-            |entry: &Entry, _: &Consortium, output: &mut Vec<u8>| {
-                archive::append_entry(entry, output)
-            }
+            |entry: &Entry, _: &Client, output: &mut Vec<u8>| archive::append_entry(entry, output)
         }
     };
     if let Some(filter) = filter {
@@ -147,10 +155,7 @@ async fn write_matches(
         update.entries.retain(|entry| entry.position.0 < positions.end);
         connection.limit_wait(connection.client.fetch_members(&update.entries)).await??;
         let mut text = Vec::new();
-        update
-            .entries
-            .iter()
-            .for_each(|it| append_entry(it, connection.get_consortium(), &mut text));
+        update.entries.iter().for_each(|it| append_entry(it, &connection.client, &mut text));
         output.write_all(&text)?;
         if update.next_position.0 >= positions.end {
             break;

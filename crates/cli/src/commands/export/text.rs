@@ -4,12 +4,14 @@ use std::io::Write;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use kiravale_client::Consortium;
+use bytes::Bytes;
+use kiravale_client::Client;
+use kiravale_client::encryption::{DecryptionError, DecryptionReport, EncryptedPayload};
 use kiravale_types::{Entry, EntryKind, Height, Position, PublicKey, RequestId};
 
 use crate::record::{format_kind, format_timestamp};
 
-pub const CSV_HEADER: &str = "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64,member,streams\r\n";
+pub const CSV_HEADER: &str = "position,height,timestamp,kind,trade_id,request_id,client,payload,payload_base64,member,streams,encryption\r\n";
 /// A spreadsheet evaluates a cell that starts with one of these. The apostrophe is escaped as well,
 /// so that the escaping is reversible.
 const FORMULA_STARTS: [char; 9] = ['=', '+', '-', '@', '＝', '＋', '－', '＠', '\''];
@@ -32,16 +34,22 @@ struct Row<'a> {
     payload_base64: String,
     /// `ID:VERSION` for each stream that the entry changes, separated by spaces.
     streams: String,
+    /// Empty for a plain payload. With `decrypted`, the payload fields hold the plaintext.
+    encryption: &'static str,
 }
 
-pub fn append_json_line(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
-    serde_json::to_writer(&mut *output, &Row::new(entry, consortium))
+/// `None` for a plain payload.
+type Plaintext = Option<Result<Bytes, DecryptionError>>;
+
+pub fn append_json_line(entry: &Entry, client: &Client, output: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *output, &Row::new(entry, &decrypt_payload(entry, client), client))
         .expect("a row always serializes");
     output.push(b'\n');
 }
 
-pub fn append_csv_row(entry: &Entry, consortium: &Consortium, output: &mut Vec<u8>) {
-    let row = Row::new(entry, consortium);
+pub fn append_csv_row(entry: &Entry, client: &Client, output: &mut Vec<u8>) {
+    let plaintext = decrypt_payload(entry, client);
+    let row = Row::new(entry, &plaintext, client);
     let Row { position, height, timestamp, request_id, client, .. } = &row;
     let _ = write!(output, "{position},{height},{timestamp},{},", format_kind(row.kind));
     append_text_cell(row.trade_id, output);
@@ -56,11 +64,20 @@ pub fn append_csv_row(entry: &Entry, consortium: &Consortium, output: &mut Vec<u
     output.extend_from_slice(b"\r\n");
 }
 
+fn decrypt_payload(Entry { request, .. }: &Entry, client: &Client) -> Plaintext {
+    EncryptedPayload::from_request(request)
+        .map(|_| client.get_consortium().decrypt_payload(request, client.get_encryption_keys()))
+}
+
 impl<'a> Row<'a> {
-    fn new(entry: &'a Entry, consortium: &Consortium) -> Self {
+    fn new(entry: &'a Entry, plaintext: &'a Plaintext, client: &Client) -> Self {
         let (request, key) = (&entry.request, entry.request.get_key());
         let is_binary = |&byte: &u8| byte < b' ' && !matches!(byte, b'\t' | b'\r' | b'\n');
-        let payload = str::from_utf8(request.get_payload()).ok();
+        let bytes = match plaintext {
+            Some(Ok(plaintext)) => plaintext,
+            _ => request.get_payload(),
+        };
+        let payload = str::from_utf8(bytes).ok();
         // Without an early exit the loop is vectorized.
         let payload =
             payload.filter(|text| !text.bytes().fold(false, |it, byte| it | is_binary(&byte)));
@@ -75,11 +92,12 @@ impl<'a> Row<'a> {
             trade_id: request.get_trade_id(),
             request_id: key.request_id,
             client: key.client,
-            member: consortium.find_member(&key.client).unwrap_or_default(),
+            encryption: plaintext.as_ref().map_or("", DecryptionReport::describe_result),
+            member: client.get_consortium().find_member(&key.client).unwrap_or_default(),
             payload: payload.unwrap_or_default(),
             payload_base64: match payload {
                 Some(_) => String::new(),
-                None => BASE64_STANDARD.encode(request.get_payload()),
+                None => BASE64_STANDARD.encode(bytes),
             },
         }
     }

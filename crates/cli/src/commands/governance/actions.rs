@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use kiravale_client::Signer;
 use kiravale_keys::{KeySource, PrivateKey};
-use kiravale_types::governance::{GovernanceAction, ProvenKey, ValidatorKeys};
+use kiravale_types::governance::{GovernanceAction, KeyHolder, ProvenKey, ValidatorKeys};
 use kiravale_types::quota::Quota;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
 
 use crate::descriptor::{Descriptor, MemberDescriptor};
+use crate::encryption::read_encryption_key;
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
 #[derive(clap::Subcommand)]
@@ -41,6 +42,16 @@ pub enum MemberAction {
     },
     /// Replace the member's governance key
     ReplaceKey(NewKey),
+    /// Register or replace the key for which others encrypt. For an auditor it is a proposal
+    RegisterEncryptionKey {
+        /// The file from `kiravale keygen --encryption`, or its public key in hexadecimal
+        encryption_key: String,
+        /// The auditor that holds the key
+        #[arg(long, value_name = "NAME", conflicts_with = "member")]
+        auditor: Option<String>,
+        #[command(flatten)]
+        owner: Owner,
+    },
     /// Change the addresses of the member's validator. A second change within a day is a proposal
     ChangeAddresses {
         /// Where other validators reach the validator
@@ -185,6 +196,18 @@ impl MemberAction {
             Self::RevokeClient { client_key, owner } => {
                 let public_key = client_key.resolve_public_key()?;
                 GovernanceAction::RevokeClient { member: get_name(owner)?, public_key }
+            }
+            Self::RegisterEncryptionKey { encryption_key: text, auditor, owner } => {
+                let read_file =
+                    |_| read_encryption_key(text.as_ref()).map(|key| key.get_public_key());
+                let holder = match auditor {
+                    Some(name) => KeyHolder::Auditor(name),
+                    None => KeyHolder::Member(get_name(owner)?),
+                };
+                GovernanceAction::RegisterEncryptionKey {
+                    holder,
+                    encryption_key: text.parse().or_else(read_file)?,
+                }
             }
             Self::ChangeAddresses { peer_address, api_address, owner } => {
                 let addresses = Addresses { peer_address, api_address };

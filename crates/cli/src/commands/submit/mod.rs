@@ -6,7 +6,8 @@ use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use kiravale_client::encryption::{EncryptedPayload, parse_recipients};
 use kiravale_client::record_file::{ImportId, parse_after, parse_kind, parse_trade_id};
 use kiravale_client::{Error, Record};
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
@@ -15,6 +16,7 @@ use kiravale_types::{EntryKind, RequestId};
 
 use super::connection::ConnectionArguments;
 use super::stream::UpdateArguments;
+use crate::attachment::SaltArgument;
 use crate::record::{RecordArguments, require_record};
 
 #[derive(clap::Args)]
@@ -30,6 +32,11 @@ pub struct Arguments {
     trade_id: Option<String>,
     #[command(flatten)]
     payload: PayloadArguments,
+    #[command(flatten)]
+    salt: SaltArgument,
+    /// Encrypt the payload for your member, and for these members and auditors, separated by commas
+    #[arg(long, value_name = "NAMES", requires = "encryption_key", value_parser = parse_recipients)]
+    recipients: Vec<Names>,
     /// A UUID that is unique for the member, such as a payment's UETR. Submitting the same record
     /// with the same id again returns the original position [default: a new UUIDv7]
     #[arg(long, value_name = "UUID")]
@@ -40,18 +47,21 @@ pub struct Arguments {
     #[command(flatten)]
     updates: UpdateArguments,
     /// With --file, write each row's line, request id and position to this new JSON Lines file
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file", "attachment"])]
     results_output: Option<PathBuf>,
     /// With --file, a name for this set of rows that is unique for the member, such as
     /// payments-2027-01. It is required unless every row has a request_id. A rerun with the same
     /// name records no row twice. With another name, all rows without a request_id are new
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["payload", "payload_file"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["payload", "payload_file", "attachment"])]
     import_id: Option<ImportId>,
     #[command(flatten)]
     connection: ConnectionArguments,
     #[command(flatten)]
     record: RecordArguments,
 }
+
+/// clap would take the `Vec` itself for a repeated argument.
+type Names = Vec<String>;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
@@ -62,9 +72,12 @@ struct PayloadArguments {
     /// The file that holds the payload, at most 256 KiB, or `-` for standard input
     #[arg(long, value_name = "FILE")]
     payload_file: Option<PathBuf>,
+    /// Record only a salted digest of this file, which may have any size and stays off the ledger
+    #[arg(long, value_name = "FILE")]
+    attachment: Option<PathBuf>,
     /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
     /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given.
-    /// after, stream, expected_version and writers are optional
+    /// after, recipients, stream, expected_version and writers are optional
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "kind", "trade_id", "request_id", "after", "certificate_output", "payload_output", "stream"
     ])]
@@ -72,25 +85,38 @@ struct PayloadArguments {
 }
 
 pub async fn submit_record(arguments: &Arguments) -> Result<()> {
+    let recipients = (!arguments.recipients.is_empty()).then(|| arguments.recipients.concat());
     if let Some(path) = &arguments.payload.file {
-        let connection = arguments.connection.open_connection()?;
+        let connection =
+            arguments.connection.open_encrypting_connection(&arguments.record.encryption)?;
         let results_path = arguments.results_output.as_deref();
         let (import_id, is_json) = (arguments.import_id.clone(), arguments.record.json);
-        return file::submit_file(path, results_path, import_id, is_json, &connection).await;
+        return file::submit_file(path, results_path, import_id, recipients, is_json, &connection)
+            .await;
     }
     let (Some(kind), Some(trade_id)) = (arguments.kind, &arguments.trade_id) else {
         unreachable!("--kind and --trade-id are required without --file")
     };
     let request_id = arguments.request_id.unwrap_or_else(RequestId::generate);
-    let PayloadArguments { payload, payload_file, .. } = &arguments.payload;
-    let payload = read_payload(payload.as_deref(), payload_file.as_deref())?;
+    ensure!(
+        recipients.is_some() || arguments.record.encryption.read_keys()?.is_empty(),
+        "--encryption-key needs --recipients, without which every member could read the payload"
+    );
+    let PayloadArguments { payload, payload_file, attachment, .. } = &arguments.payload;
+    let payload = match attachment {
+        Some(path) => arguments.salt.prepare_payload(path)?,
+        None => read_payload(payload.as_deref(), payload_file.as_deref())?,
+    };
     let record = Record {
         after: arguments.after,
         streams: arguments.updates.build_updates()?,
+        recipients,
         ..Record::new(kind, trade_id, payload)
     };
-    let connection = arguments.connection.open_connection()?;
-    let output = arguments.record.open_output()?;
+    let connection =
+        arguments.connection.open_encrypting_connection(&arguments.record.encryption)?;
+    let mut output = arguments.record.open_output()?;
+    output.has_json_plaintext = false;
     let submission = connection.client.submit(record.with_request_id(request_id));
     let result = connection.wait_for_response(submission).await.with_context(|| {
         format!(
@@ -108,12 +134,16 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
                 original.entry.position
             )
         }
-        Err(Error::Conflict(original)) => bail!(
-            "request id {request_id} is already recorded at position {0} with other content; \
+        Err(Error::Conflict(original))
+            if EncryptedPayload::from_request(&original.entry.request).is_none() =>
+        {
+            bail!(
+                "request id {request_id} is already recorded at position {0} with other content; \
              compare it with `kiravale get --position {0}`. If that is the same event, serialized \
              or encrypted again, it needs no retry: another id would record it twice",
-            original.entry.position
-        ),
+                original.entry.position
+            )
+        }
         Err(error) => return Err(error).context(format!("request {request_id} failed")),
     };
     let position = certificate.entry.position;

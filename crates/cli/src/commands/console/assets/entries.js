@@ -4,6 +4,11 @@ import { formatAddress, pushState, readState, returnToState } from "./address.js
 import { TransientError, createButton, createElement, downloadFile, fetchJson, formatNumber, getElement, setBanner, setText } from "./page.js";
 
 const PLACEHOLDERS = { trade: "Trade id", stream: "NAME or @MEMBER/NAME", request: "Request UUID, and optionally the client key", position: "Position" };
+const ENCRYPTION_DESCRIPTIONS = {
+  decrypted: "Encrypted on the ledger, and decrypted with this console's key",
+  encrypted: "Encrypted. Only the --encryption-key of a recipient decrypts it",
+  undecryptable: "Its sender encrypted it wrongly, or copied it from another record",
+};
 const TABLE_PREVIEW_CHARACTERS = 160;
 const MAX_SEARCH_CHARACTERS = 1024;
 /** The server's `PAGE_ENTRY_COUNT`. */
@@ -192,7 +197,7 @@ function createRow(entry) {
     createElement("td", "", createElement("span", ["evidence", "rejection"].includes(entry.kind) ? "badge bad" : "badge", entry.kind.replaceAll("_", " "))),
     createElement("td", "trade-id", entry.trade_id),
     createElement("td", "", entry.kind === "evidence" && signer ? `reported by ${signer}` : signer),
-    createElement("td", "code muted", preview ?? `(${formatNumber(entry.payload_length)} bytes)`),
+    createElement("td", "code muted", preview ?? `(${formatNumber(entry.payload_length)} bytes${entry.encryption ? `, ${entry.encryption}` : ""})`),
   );
 }
 
@@ -213,12 +218,13 @@ function showEntry(entry) {
     ["Signer's key", entry.client, "code"],
     ["Payload", `${formatNumber(entry.payload_length)} bytes${entry.is_preview_complete ? "" : ", of which the start is shown"}`],
     ["Payload SHA-256", entry.payload_digest, "code"],
+    ["Encryption", ENCRYPTION_DESCRIPTIONS[entry.encryption]],
   ];
   const items = fields
     .filter(([, value]) => value)
     .flatMap(([name, value, className]) => [createElement("dt", "", name), createElement("dd", className ?? "", value)]);
   getElement("entry-fields").replaceChildren(...items);
-  setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? "(binary)");
+  setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? (["encrypted", "undecryptable"].includes(entry.encryption) ? `(${entry.encryption})` : "(binary)"));
   const files = [["certificate", "json"], ...(entry.kind === "rejection" ? [] : [["payload", "bin"]]), ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
   const buttons = files.map(([name, extension]) =>
     createButton("", `Download ${name}`, () =>

@@ -1,5 +1,6 @@
 //! Opens and checks the input file.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Seek, SeekFrom};
@@ -30,6 +31,7 @@ pub struct Input {
     file: File,
     start_offset: u64,
     import_id: Option<ImportId>,
+    recipients: Option<Vec<String>>,
 }
 
 /// What the first pass over a file finds.
@@ -38,6 +40,8 @@ pub struct CheckedFile {
     pub payload_bytes: u64,
     pub max_payload_bytes: usize,
     pub has_streams: bool,
+    /// Those of all rows.
+    pub recipients: BTreeSet<String>,
     pub rows: Vec<RowId>,
     pub import: Option<Import>,
     hasher: RandomState,
@@ -54,32 +58,39 @@ pub struct RowId {
 }
 
 /// Copies a pipe to a temporary file, because the rows are read twice.
-pub fn open_seekable_file(path: &Path, import_id: Option<ImportId>) -> io::Result<Input> {
+pub fn open_seekable_file(
+    path: &Path,
+    import_id: Option<ImportId>,
+    recipients: Option<Vec<String>>,
+) -> io::Result<Input> {
     let mut file = if path == Path::new("-") {
         io::stdin().as_fd().try_clone_to_owned()?.into()
     } else {
         File::open(path)?
     };
     if file.metadata()?.is_file() {
-        return Ok(Input { start_offset: file.stream_position()?, file, import_id });
+        return Ok(Input { start_offset: file.stream_position()?, file, import_id, recipients });
     }
     let mut copy = tempfile::tempfile()?;
     io::copy(&mut file, &mut copy)?;
-    Ok(Input { file: copy, start_offset: 0, import_id })
+    Ok(Input { file: copy, start_offset: 0, import_id, recipients })
 }
 
 pub fn read_rows(input: &Input) -> Result<impl Iterator<Item = Result<Row, RowError>> + use<>> {
     let mut file = input.file.try_clone()?;
     file.seek(SeekFrom::Start(input.start_offset))?;
-    Ok(RecordReader::new(BufReader::with_capacity(1 << 16, file), input.import_id.clone()))
+    let reader =
+        RecordReader::new(BufReader::with_capacity(1 << 16, file), input.import_id.clone());
+    Ok(reader.with_recipients(input.recipients.clone()))
 }
 
 /// Fails unless there are rows, and all are valid.
-pub fn check_rows(file: &Input, committee: &Committee) -> Result<CheckedFile> {
+pub fn check_rows(file: &Input, committee: &Committee, is_encrypted: bool) -> Result<CheckedFile> {
     let import = file.import_id.clone().map(Import::new);
     let mut checked = CheckedFile { import, ..CheckedFile::default() };
     let mut errors = RowErrors::default();
     for row in read_rows(file)? {
+        let row = row.and_then(|row| check_encryption(row, is_encrypted));
         match row.and_then(|row| check_streams(row, committee)) {
             Ok(row) => {
                 let row_hash = checked.hash_row(&row);
@@ -88,6 +99,7 @@ pub fn check_rows(file: &Input, committee: &Committee) -> Result<CheckedFile> {
                 checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
                 checked.has_streams |= !record.streams.is_empty();
                 checked.payload_bytes += record.payload.len() as u64;
+                checked.recipients.extend(record.recipients.into_iter().flatten());
                 checked.rows.push(RowId {
                     line_number,
                     request_id: record.request_id,
@@ -101,6 +113,18 @@ pub fn check_rows(file: &Input, committee: &Committee) -> Result<CheckedFile> {
     errors.into_result()?;
     ensure!(!checked.rows.is_empty(), "the file has no rows");
     Ok(checked)
+}
+
+/// All rows are encrypted or none, so that a blank cell publishes no payload.
+fn check_encryption(row: Row, is_encrypted: bool) -> Result<Row, RowError> {
+    let message = match (&row.record.recipients, is_encrypted) {
+        (None, true) => {
+            "the row has no recipients; with --encryption-key, name them or pass --recipients"
+        }
+        (Some(_), false) => "the row has recipients, which need --encryption-key",
+        _ => return Ok(row),
+    };
+    Err(RowError { line_number: row.line_number, message: message.into() })
 }
 
 fn check_streams(row: Row, committee: &Committee) -> Result<Row, RowError> {
@@ -119,6 +143,7 @@ impl CheckedFile {
             &record.trade_id,
             &record.payload,
             &record.streams,
+            &record.recipients,
         ))
     }
 }

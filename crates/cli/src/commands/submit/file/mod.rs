@@ -16,7 +16,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{ImportId, Row, RowError};
-use kiravale_client::{Client, Consortium, Error, Record, StreamUpdate};
+use kiravale_client::{Client, Error, Record, StreamUpdate};
 use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
 use serde::Serialize;
@@ -86,19 +86,26 @@ pub async fn submit_file(
     path: &Path,
     results_path: Option<&Path>,
     import_id: Option<ImportId>,
+    recipients: Option<Vec<String>>,
     is_json: bool,
     connection: &Connection,
 ) -> Result<()> {
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
-    let file =
-        open_seekable_file(path, import_id).with_context(|| format!("cannot read {path:?}"))?;
-    let checked = check_rows(&file, &connection.get_consortium().get_committee())
+    let file = open_seekable_file(path, import_id, recipients)
+        .with_context(|| format!("cannot read {path:?}"))?;
+    let is_encrypted = !connection.config.encryption_keys.is_empty();
+    let checked = check_rows(&file, &connection.get_consortium().get_committee(), is_encrypted)
         .with_context(|| format!("{path:?} was not submitted"))?;
     let row_count = checked.rows.len() as u64;
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
     let signer = Arc::new(RunSigner::new(&connection.key));
     let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
+    if is_encrypted {
+        let names = Vec::from_iter(checked.recipients.iter().cloned());
+        let result = connection.limit_wait(client.check_recipients(&names)).await?;
+        result.with_context(|| format!("{path:?} was not submitted"))?;
+    }
     let states = RowStates::open_import(connection, &client, &signer, &checked).await?;
     let (rejected_count, mut rejections) = (checked.has_streams.then_some(0), RowErrors::default());
     let mut summary = Summary { row_count, rejected_count, ..Summary::default() };
@@ -271,7 +278,7 @@ async fn run_client(
                         let text_record = ignores_line_ends.then(|| record.clone());
         match client.start_row_submission(record, is_recorded).await {
                             Ok(submission) => {
-                                let submission = submission.map(|it| ignore_line_ends(it, text_record, client.get_consortium()));
+                                let submission = submission.map(|it| ignore_line_ends(it, text_record, &client));
                                 submissions.push(submission.map(move |it| (index, assignment, it)));
                                 continue;
                             }
@@ -301,17 +308,21 @@ async fn run_client(
 fn ignore_line_ends(
     outcome: Result<CommitCertificate, Error>,
     record: Option<Record>,
-    consortium: &Consortium,
+    client: &Client,
 ) -> Result<CommitCertificate, Error> {
     let is_same_row = |request: &Request, record: &Record| {
         (request.get_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
             && StreamUpdate::resolve_all(
                 &record.streams,
-                &consortium.get_committee(),
+                &client.get_consortium().get_committee(),
                 &request.get_key(),
             )
             .is_ok_and(|updates| request.iter_updates().eq(updates))
-            && normalize_line_ends(request.get_payload()) == normalize_line_ends(&record.payload)
+            && (client.get_consortium().decrypt_payload(request, client.get_encryption_keys()))
+                .is_ok_and(|payload| {
+                    normalize_line_ends(&payload) == normalize_line_ends(&record.payload)
+                        && client.has_same_payload(&Record { payload, ..record.clone() }, request)
+                })
     };
     match (outcome, record) {
         (Err(Error::Conflict(certificate)), Some(record))

@@ -71,7 +71,15 @@ async fn submit_opening_row(
         )
     })?;
     let (request, position) = (&certificate.entry.request, certificate.entry.position);
-    let derived_id = import.match_opening_record(request).with_context(|| {
+    let derived_id = import
+        .match_opening_record(request)
+        .or_else(|| import.match_encrypted_marker(client, request));
+    if derived_id.is_none() {
+        client.get_consortium().decrypt_payload(request, client.get_encryption_keys()).with_context(|| format!(
+ "import {name:?} began at position {position}, and nothing more was recorded. To finish it, \
+                 also pass the --encryption-key that the member had then"))?;
+    }
+    let derived_id = derived_id.with_context(|| {
         format!(
             "import id {name:?} belongs to other rows, which begin at position {position}, so \
              nothing was recorded. To finish that import, submit its original rows. Submit only \
