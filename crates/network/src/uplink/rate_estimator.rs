@@ -6,6 +6,7 @@
 //! | Event | Reaction |
 //! |---|---|
 //! | In two successive intervals the queue grows, or over 10% are lost | The estimate becomes the delivered rate, and the queue drains |
+//! | That continues until the lower rate shows in the samples | The lowest of those measurements counts |
 //! | Delay and loss are normal again | The measurement is confirmed |
 //! | They do not fall | The rate is measured again. After that the cause is not this traffic: the measurement is discarded, and they count as normal |
 //! | Time passes | The estimate grows to the configured rate: slowly at first, then faster |
@@ -28,8 +29,8 @@ const MAX_EXCESS_RATIO: f64 = 5.0;
 const RESPONSE_TIME: Duration = Duration::from_millis(500);
 /// The measurements of one overload after which an unchanged signal has another cause.
 const MAX_MEASUREMENT_COUNT: u32 = 2;
-/// A measurement of this age has doubled. The growth is cubic in the age.
-const DOUBLING_AGE: Duration = Duration::from_secs(10);
+/// A measurement of this age has doubled. Each overload loses datagrams, so it grows little before that.
+const DOUBLING_AGE: Duration = Duration::from_secs(15);
 /// Traffic below this fraction of the configured rate is not taken for the cause of a queue.
 const MIN_RATE_FRACTION: f64 = 0.05;
 
@@ -73,7 +74,8 @@ impl RateEstimator {
 
     pub fn get_rate(&self) -> f64 {
         let Measurement { rate, age } = self.measurement;
-        (rate * (1.0 + age.div_duration_f64(DOUBLING_AGE).powi(3))).min(self.configured_rate)
+        let age = age.div_duration_f64(DOUBLING_AGE);
+        (rate * (1.0 + age / 10.0 + age.powi(5))).min(self.configured_rate)
     }
 
     /// Returns whether the queue of an overload has yet to drain.
@@ -153,7 +155,8 @@ impl RateEstimator {
         overload.unchecked_duration += duration;
         overload.checked_delay = overload.checked_delay.max(signal.queueing_delay);
         if overload.unchecked_duration < RESPONSE_TIME {
-            return false;
+            // These samples still describe the old rate, and the first ones saw only a part of its excess.
+            return is_overloaded;
         }
         let is_falling = signal.queueing_delay + MIN_QUEUEING_DELAY / 3 <= overload.checked_delay
             || excess + MIN_LOSS_FRACTION <= overload.checked_excess;

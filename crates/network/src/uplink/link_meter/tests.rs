@@ -154,6 +154,23 @@ fn loss_ends_within_a_second_of_an_overload() {
 }
 
 #[test]
+fn first_measurement_is_accurate_and_probing_keeps_the_queue_short() {
+    for seed in 0..20 {
+        let mut model = Model::new(seed, 0.6, 0.4);
+        model.run_intervals(20);
+        model.offered_rate = CONFIGURED_RATE;
+        model.run_intervals(8);
+        let estimate = model.meter.get_rates().uplink as f64;
+        assert!(estimate < 1.05 * model.link_rate, "estimate is {estimate} for seed {seed}");
+        model.run_intervals(7);
+        for _ in 0..200 {
+            let queue_s = model.run_intervals(1).queue_s;
+            assert!(queue_s < 0.075, "queue_s is {queue_s} for seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn estimate_returns_to_the_configured_rate_within_30_s() {
     let mut model = Model::new(1, 0.06, 1.0);
     assert!(model.run_intervals(50).min_estimate < 0.1 * CONFIGURED_RATE);
