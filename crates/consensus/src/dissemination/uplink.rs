@@ -43,6 +43,8 @@ impl Uplink {
     ) {
         let own_record = &committed.validators[env.config.own_index.as_usize()];
         let clearance_head = own_record.conduct.get_clearance_head();
+        let (backlog, now) = (env.backlog.reported.uplink, env.get_time());
+        env.grants.set_uplink_backlog(backlog, env.timing.commit_timeout, now);
         while let Some(batch) = self.own_lane.poll_batch(env, clearance_head) {
             self.broadcast.send_batch(env, &batch);
             lanes.insert_own_batch(env, batch);
@@ -56,7 +58,10 @@ impl Uplink {
         // Work that a backlog has delayed is still uncommitted when that ends.
         env.backlog.lane_backlog =
             env.backlog.lane_backlog.saturating_sub(elapsed).max(lane_backlog);
-        let backlog = env.backlog.mean.max(lane_backlog);
+        // A full own uplink, or batches from before a partition, are no reason to slow other lanes.
+        let is_cause_local = env.get_time() < env.grants.uplink_full_until
+            || env.peers.is_behind(env.config.own_index);
+        let backlog = env.backlog.mean.max(lane_backlog * u32::from(!is_cause_local));
         self.own_demand = self.own_lane.measure_demand(env);
         env.grants.set_link_rates(
             &env.config,

@@ -3,10 +3,10 @@
 //! A change of timing changes which seeds fail, so a test runs several and ends at the first failure.
 
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
-use kiravale_simulator::load::{LoadReport, LoadSettings};
+use kiravale_simulator::load::LoadReport;
 
 use crate::coalitions::run_strategy;
-use crate::{read_workload, replace_load, run_to_completion};
+use crate::read_workload;
 
 const MAX_WAIT_MS: f64 = COMMIT_RESUME_TIMEOUT.as_millis() as f64;
 
@@ -18,23 +18,6 @@ fn consecutive_lost_draws_cause_no_stall() {
         if report.count_lost_draws() >= 2 {
             assert_bounded_wait(&report);
         }
-    }
-}
-
-/// Commits resume within 1 s of the restart. The requests of later seconds queue behind the backlog.
-#[test]
-#[should_panic(expected = "a request that follows the outage waits over 5 s")]
-fn requests_after_an_outage_at_peak_load_commit_within_5_s() {
-    let mut workload = replace_load(read_workload("search/peak"), &[(13, 40_000)]);
-    let outage = "at_s = 1\nkind = 'crash'\ntarget = ['all']\nduration_s = 6";
-    workload.faults.push(toml::from_str(outage).unwrap());
-    let report = run_to_completion(&workload, &LoadSettings::default(), None);
-    for second in &report.timeline[8..] {
-        let wait_ms = second.latencies.max_ms;
-        assert!(
-            wait_ms <= MAX_WAIT_MS,
-            "a request that follows the outage waits over 5 s: {wait_ms} ms"
-        );
     }
 }
 

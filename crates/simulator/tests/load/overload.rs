@@ -1,5 +1,6 @@
 //! Overload with no faulty validator: goodput holds, and the mode does not change.
 
+use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::{LoadReport, LoadSettings, Processor};
 
 use crate::{read_workload, replace_load, run_to_completion};
@@ -82,6 +83,22 @@ fn backlog_on_one_core_drains_at_the_goodput_of_the_overload() {
     let overload = &report.phases[1];
     let expected_drain_ms = 6e3 * (overload.offered_tx_s / overload.goodput_tx_s - 1.0);
     assert!(overload.latencies.max_ms <= 1.25 * expected_drain_ms);
+}
+
+/// K10. Commits resume within 1 s of the restart. The requests of later seconds queue behind the backlog.
+#[test]
+fn requests_after_an_outage_at_peak_load_commit_within_5_s() {
+    let mut workload = replace_load(read_workload("search/peak"), &[(13, 40_000)]);
+    let outage = "at_s = 1\nkind = 'crash'\ntarget = ['all']\nduration_s = 6";
+    workload.faults.push(toml::from_str(outage).unwrap());
+    let report = run_to_completion(&workload, &LoadSettings::default(), None);
+    for second in &report.timeline[8..] {
+        let wait_ms = second.latencies.max_ms;
+        assert!(
+            wait_ms <= COMMIT_RESUME_TIMEOUT.as_millis() as f64,
+            "a request that follows the outage waits over 5 s: {wait_ms} ms"
+        );
+    }
 }
 
 #[test]

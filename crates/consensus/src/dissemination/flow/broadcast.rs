@@ -87,11 +87,16 @@ impl Broadcast {
                 && env.peers.get_flow_report(peer).is_none_or(|report| report.is_subscribed)
         };
         // A copy for a closed link costs no bandwidth, and so needs no relay.
-        let (disconnected, recipients): (Vec<_>, Vec<_>) = (env.get_committee().iter_validators())
-            .filter(is_subscribed)
-            .partition(|&peer| env.is_disconnected(peer));
+        let (disconnected, mut recipients): (Vec<_>, Vec<_>) =
+            (env.get_committee().iter_validators())
+                .filter(is_subscribed)
+                .partition(|&peer| env.is_disconnected(peer));
         for recipient in disconnected.into_iter().map(Recipient::One) {
             env.push_action(Action::SendBatch(recipient, batch.clone(), Route::Direct, MAX_SLACK));
+        }
+        // The link of a failed peer stays open for 3 s, in which its clients' backlog needs the uplink.
+        if now < env.grants.uplink_full_until && env.peers.has_quorum() {
+            recipients.retain(|&peer| env.peers.get_alive().contains(peer));
         }
         let copy_count = (self.copy_budget.get_balance(now) / byte_count).min(recipients.len());
         self.copy_budget.take_tokens(copy_count * byte_count, now);

@@ -15,8 +15,8 @@ use crate::dissemination::peers::{Peers, select_lowest};
 use crate::policy::{
     BATCH_UPLINK_FRACTION, BURSTING_LANE_COUNT, BUSY_BYTES_PER_S, CAPACITY_AVERAGING_TIME,
     COPY_BURST, DOMINANT_LANE_FACTORS, DOWNLINK_FRACTION, FAULTY_PEER_LINK_FRACTIONS,
-    MAX_UPLINK_FACTOR, MIN_FULL_BATCH_BYTES, RESERVED_BYTES_PER_S, UNMET_DEMAND_DURATION,
-    UNMET_DEMAND_MEMORY,
+    MAX_RELAY_BACKLOG, MAX_UPLINK_FACTOR, MIN_FULL_BATCH_BYTES, RESERVED_BYTES_PER_S,
+    UNMET_DEMAND_DURATION, UNMET_DEMAND_MEMORY,
 };
 use crate::reindexing::IndexMap;
 use crate::{Config, LinkRates};
@@ -34,6 +34,8 @@ pub(crate) struct Grants {
     cost_per_byte: f64,
     /// Forwarded copies use it up too, and the own lane waits for it.
     pub uplink_budget: TokenBucket,
+    /// Until when late acknowledgements of the own lane may be due to a backlog of the own uplink.
+    pub uplink_full_until: Duration,
     /// What this validator grants to each lane.
     pub own_grant: u64,
     /// What the validators together grant to each lane.
@@ -73,6 +75,7 @@ impl Grants {
             cost_per_byte: 1.0,
             received_bytes: 0,
             uplink_budget: TokenBucket::new(0, COPY_BURST),
+            uplink_full_until: Duration::ZERO,
             common_grant: 0,
             received_rate: 0,
             unmet_bytes: vec![0.0; config.committee.get_size()],
@@ -121,6 +124,17 @@ impl Grants {
         // A faulty owner can raise the ratio with small requests, and then send large ones.
         let cost_per_byte = if has_faulty_peer { 1.0 } else { self.cost_per_byte };
         self.capacity.max_rate = downlink_rate * downlink_fraction * cost_per_byte;
+    }
+
+    /// Lowers the rate of `uplink_budget` by up to half while copies wait for `backlog`. Parity, answers and
+    /// catch-up take a varying part of the uplink, and peers would fetch the batches in its queue again.
+    pub fn set_uplink_backlog(&mut self, backlog: Duration, deadline: Duration, now: Duration) {
+        let excess = backlog.saturating_sub(COPY_BURST).div_duration_f64(MAX_RELAY_BACKLOG);
+        let rate = self.uplink_rate as f64 * (1.0 - excess).max(0.5);
+        self.uplink_budget.set_rate(rate as u64, now);
+        if excess > 0.0 {
+            self.uplink_full_until = now + deadline;
+        }
     }
 
     /// Runs once per heartbeat.

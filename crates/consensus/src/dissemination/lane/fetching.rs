@@ -1,6 +1,7 @@
 //! L3, F6: which batches a lane admits, and how it fetches those that a proposal needs.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, Digest, ValidatorIndex, ValidatorSet};
 
@@ -121,6 +122,7 @@ impl Lanes {
                 _ if is_leader => NEEDED_BATCH_FETCH_DELAY,
                 _ => BATCH_FETCH_DELAY,
             };
+            let delay = delay + compute_queueing_margin(env);
             env.fetcher.request(FetchItem::Batch(id), holders, delay, env.get_time());
         }
     }
@@ -158,9 +160,16 @@ impl Lanes {
             let (first, last) = get_id_range(id, start).into_inner();
             env.fetcher.cancel_range(FetchItem::Batch(first)..=FetchItem::Batch(last));
             let item = FetchItem::Chain(id, (id.sequence - start) as u8);
-            env.fetcher.request(item, holders, NEEDED_BATCH_FETCH_DELAY, env.get_time());
+            let delay = NEEDED_BATCH_FETCH_DELAY + compute_queueing_margin(env);
+            env.fetcher.request(item, holders, delay, env.get_time());
         }
     }
+}
+
+/// Returns by how much longer a fetch waits while most links queue. Proposals and announcements pass the
+/// queued batches, and a second copy of each would lengthen those queues.
+fn compute_queueing_margin(env: &Environment) -> Duration {
+    2 * env.get_congestion()
 }
 
 /// Returns all ids from `first_sequence` to the sequence number of `id`, in its incarnation.
