@@ -33,19 +33,20 @@ impl ResponseEncoder {
     pub fn encode_outcome(&mut self, tag: u64, outcome: Outcome) -> v1::SubmitResponse {
         let outcome = match outcome {
             Outcome::Recorded { submitted, certificate } => {
-                let mut message = self.encode_certificate(&certificate);
+                let CommitCertificate { entry, merkle_path, head, .. } = certificate;
+                let pairs = merkle_path.iter().rev().zip(self.last_path.iter().flatten().rev());
+                let shared_count = pairs.take_while(|(hash, last_hash)| hash == last_hash).count();
+                let mut message = v1::Certificate {
+                    head: self.encode_head(Some(&head)),
+                    shared_hash_count: shared_count as u32,
+                    ..encode_entry(&entry, &merkle_path[..merkle_path.len() - shared_count])
+                };
                 if let Some(last_path) = &mut self.last_path {
-                    let pairs = certificate.merkle_path.iter().rev().zip(last_path.iter().rev());
-                    let shared_count =
-                        pairs.take_while(|(hash, last_hash)| hash == last_hash).count();
-                    message
-                        .merkle_path
-                        .truncate(message.merkle_path.len() - shared_count * size_of::<Digest>());
-                    message.shared_hash_count = shared_count as u32;
-                    *last_path = certificate.merkle_path;
+                    *last_path = merkle_path;
                 }
-                let recorded = &certificate.entry.request;
-                if *recorded == submitted {
+                let recorded = &entry.request;
+                let is_identical = *recorded == submitted;
+                if is_identical {
                     message.request.clear();
                 } else if let Some(outcome) = recorded.get_stream_outcome()
                     && recorded.is_entry_of(&submitted)
@@ -55,7 +56,7 @@ impl ResponseEncoder {
                 } else if recorded.get_client() != submitted.get_client() {
                     message.retry_client = Bytes::copy_from_slice(&submitted.get_client().0);
                 }
-                if !recorded.has_same_content(&submitted) {
+                if !is_identical && !recorded.has_same_content(&submitted) {
                     submit_response::Outcome::Conflict(message)
                 } else if recorded.get_rejection().is_some() {
                     submit_response::Outcome::StreamRejected(message)
