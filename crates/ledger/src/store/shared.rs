@@ -258,14 +258,19 @@ impl Shared {
         })
     }
 
+    fn hash_id(&self, id: &RequestId) -> u64 {
+        self.run_directory.hasher.hash_bytes(&id.0)
+    }
+
+    /// `hash` is [`Shared::hash_id`] of `id`.
     fn search_runs(
         &self,
         runs: &[Arc<Run>],
         id: &RequestId,
+        hash: u64,
         output: &mut Vec<(IndexKey, Position)>,
     ) -> io::Result<()> {
         let hasher = &self.run_directory.hasher;
-        let hash = hasher.hash_bytes(&id.0);
         self.check_derived(
             (runs.iter().filter(|run| run.descriptor.may_contain_id(id)))
                 .try_for_each(|run| run.find_records(&id.0, hash, hasher, output)),
@@ -287,11 +292,18 @@ impl Shared {
         let old_indexes: Vec<_> = (0..queries.len()).filter(is_old).collect();
         let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
         drop(state);
-        for index in old_indexes {
+        let hashes: Vec<_> = old_indexes.iter().map(|&index| self.hash_id(&ids[index])).collect();
+        // Behind a backlog the ids of a member arrive out of order, so each needs several filters.
+        for run in runs.iter() {
+            let queries = old_indexes.iter().zip(&hashes);
+            let queries = queries.filter(|&(&index, _)| run.descriptor.may_contain_id(&ids[index]));
+            run.prefetch_filter(&Vec::from_iter(queries.map(|(_, &hash)| hash)));
+        }
+        for (index, hash) in old_indexes.into_iter().zip(hashes) {
             if let Some(frozen) = frozen.as_ref().filter(|it| it.contains_id(&ids[index])) {
                 records[index].append(&mut frozen.find_records(&ids[index..=index])[0]);
             }
-            self.search_runs(&runs, &ids[index], &mut records[index])?;
+            self.search_runs(&runs, &ids[index], hash, &mut records[index])?;
         }
         let state = self.state.read();
         let get_entry = |(IndexKey { client_number: number, .. }, position)| {
@@ -324,7 +336,7 @@ impl Shared {
         }
         let (runs, mut records) = (state.runs.clone(), Vec::new());
         drop(state);
-        self.search_runs(&runs, &request_id, &mut records)?;
+        self.search_runs(&runs, &request_id, self.hash_id(&request_id), &mut records)?;
         let record = records.iter().find(|record| record.1 == position);
         let build_error = || new_damage_error(format!("the index has no position {position}"));
         self.check_derived(record.map(|(key, _)| key.link_hash).ok_or_else(build_error))

@@ -338,6 +338,14 @@ impl Run {
         Ok(())
     }
 
+    /// Loads the resident filter blocks of `hashes`, so that their cache misses overlap.
+    pub fn prefetch_filter(&self, hashes: &[u64]) {
+        if let Some(blocks) = &self.resident_filter {
+            let get_byte = |&hash: &u64| blocks[self.descriptor.find_bucket(hash) as usize].0[0];
+            std::hint::black_box(hashes.iter().map(get_byte).fold(0, |sum, byte| sum ^ byte));
+        }
+    }
+
     pub fn list_paths(&self) -> Vec<PathBuf> {
         vec![self.pages.get_path().to_owned(), self.filter.get_path().to_owned()]
     }
