@@ -46,7 +46,8 @@ impl ResponseEncoder {
                 }
                 let recorded = &entry.request;
                 let is_identical = *recorded == submitted;
-                if is_identical {
+                // After a look-up, `submitted` is the entry, whose stream outcome the client lacks.
+                if is_identical && !recorded.has_updates() {
                     message.request.clear();
                 } else if let Some(outcome) = recorded.get_stream_outcome()
                     && recorded.is_entry_of(&submitted)
