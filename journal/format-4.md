@@ -79,15 +79,4 @@ They need no new format. `set_changes` is optional in version 2, so a compact fi
 
 ## Confidential payloads
 
-Validators see an ordinary payload. The suite is HPKE in base mode with X25519, HKDF-SHA256 and ChaCha20-Poly1305.
-
-| Structure | Fields |
-|---|---|
-| encrypted payload | `KVCRYPT`, version `u8` (1), `key_commitment: digest`, a `u8` count, the recipients, the ciphertext |
-| recipient | The first 8 bytes of `hash("kiravale/encryption-key-id/v1", key)`, the encapsulated key (32), the sealed content key (48) |
-| context | `ledger_id`, `member: u16`, `request_id`. It is HPKE's `info` after the tag `kiravale/content-key/v1`, and the ciphertext's associated data |
-| key commitment | `hash("kiravale/key-commitment/v1", context \|\| content key)` |
-| attachment payload | `KVATTCH`, version `u8` (1), `hash("kiravale/attachment/v1", salt: 32 bytes \|\| content)` |
-| disclosure | The JSON object `{version: 1, certificate, content_key}` |
-
-Each content key encrypts one payload, with a nonce of zeros. With three recipients a payload grows by 321 bytes.
+`docs/formats.md` has the formats, and [confidential-payloads.md](confidential-payloads.md) says where and why they depart from this plan.
