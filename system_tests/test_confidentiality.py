@@ -2,6 +2,8 @@
 
 import base64
 import json
+import threading
+import time
 from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
@@ -10,9 +12,9 @@ import pytest
 
 from system_tests import reference_decryption
 from system_tests.examples import read_examples
-from system_tests.faulty_api import edit_responses
+from system_tests.faulty_api import ResponseEditor, edit_responses
 from system_tests.gateway import Gateway
-from system_tests.support import Devnet
+from system_tests.support import TIMEOUT_S, Devnet
 
 SENDER_KEYS = ("--encryption-key=member-0.pem", "--encryption-key=member-0-next.pem")
 READER_KEY = "--encryption-key=member-1.pem"
@@ -195,21 +197,32 @@ def test_no_public_field_of_an_import_depends_on_its_plaintext(guide: Devnet) ->
 def test_a_faulty_validator_cannot_substitute_a_key(guide: Devnet) -> None:
     keys = guide.run_json_command("governance", "list")["encryption_keys"]
     true_key, false_key = (bytes.fromhex(it["encryption_key"]) for it in keys[1:3])
-    substitution_count = 0
+    has_substituted = threading.Event()
 
     def substitute_key(_: bytes, response: bytes) -> bytes:
-        nonlocal substitution_count
-        substitution_count += true_key in response
+        if true_key in response:
+            has_substituted.set()
         return response.replace(true_key, false_key)
 
+    def delay_true_key(_: bytes, response: bytes) -> bytes:
+        """Otherwise the sender could finish before any false response."""
+        if true_key in response:
+            has_substituted.wait(TIMEOUT_S)
+            time.sleep(0.1)
+        return response
+
     def read_as_rival(*faulty_validators: int) -> Any:
-        with edit_responses(guide, dict.fromkeys(faulty_validators, substitute_key)) as genesis:
+        has_substituted.clear()
+        editors: dict[int, ResponseEditor] = {
+            it: substitute_key if it in faulty_validators else delay_true_key for it in range(4)
+        }
+        with edit_responses(guide, editors) as genesis:
             record = guide.run_json_command(*SUBMIT, "--payload=x", *ENCRYPTION, genesis)
+        assert has_substituted.is_set()
         command = ("get", get_position(record), "--encryption-key=member-2.pem")
         return guide.run_json_command(*command)["encryption"]
 
     assert [read_as_rival(validator) for validator in range(4)] == ["encrypted"] * 4
-    assert substitution_count > 0
     assert read_as_rival(0, 1, 2) == "decrypted", "above f validators, the substitution works"
 
 
