@@ -14,7 +14,7 @@ use kiravale_flow::{
     SubmitterConfig,
 };
 use kiravale_proto::v1;
-use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
+use kiravale_types::{CommitCertificate, Committee, Request, RequestId, Timestamp, ValidatorIndex};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
@@ -130,8 +130,12 @@ impl PendingRequest for Job {
         self.request.as_bytes().len() as u64
     }
 
-    fn has_predecessor(&self) -> bool {
-        self.request.get_predecessor().is_some()
+    fn get_request_id(&self) -> RequestId {
+        self.request.get_key().request_id
+    }
+
+    fn get_predecessor(&self) -> Option<RequestId> {
+        self.request.get_predecessor()
     }
 
     fn get_expires_at(&self) -> Timestamp {

@@ -23,7 +23,7 @@ use super::backoff::{Backoff, compute_retry_interval};
 use super::queue::build_tag;
 use super::survey::{Survey, Verdict};
 use super::{Action, PendingRequest, Submitter};
-use crate::{ClientMessage, Reply, StatusReport};
+use crate::{ClientMessage, RefusalCause, Reply, StatusReport};
 
 /// How much later than a hedge's target an honest validator may answer. After a pause of commits
 /// they differ more, so the period is at least a third of the time since the first hedge.
@@ -149,6 +149,7 @@ impl<T: PendingRequest> Submitter<T> {
         let is_eligible = |it| it != suspect && running.iter().all(|hedge| hedge.target != it);
         let target =
             self.router.choose_eligible(is_eligible, proven_target.take().as_slice(), now)?;
+        let sequence = self.queue.select_hedge(suspect, now - timeout).unwrap_or(sequence);
         running.push(Hedge { sequence, suspect, target, started_at: now, is_sent: false });
         *last_started_at = now;
         None
@@ -223,7 +224,10 @@ impl<T: PendingRequest> Submitter<T> {
         let Some(index) = self.hedges.running.iter().position(is_answered) else { return };
         match reply {
             Reply::Refused { cause, .. } if !cause.is_failure() => {
-                _ = self.hedges.running.remove(index)
+                self.hedges.running.remove(index);
+                if *cause == RefusalCause::PredecessorMissing {
+                    self.queue.record_skipped_hedge(sequence, now);
+                }
             }
             _ => self.record_fault(target, now),
         }

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | A certificate or conflict verifies | The request is complete. |
 //! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
-//! | Refusal for overload or a missing predecessor | It is resent to the same validator, after a pause. |
+//! | Refusal for overload | It is resent to the same validator, after a pause. |
+//! | Refusal for a missing predecessor | The same, but only it and its successors pause: see `deferred`. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
 //! | Refusals for a missing quorum | New connections back off. The admitted requests follow once another validator certifies one. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
@@ -17,6 +18,7 @@
 //! | The home validator is available again | New requests go there: see `standby`. |
 
 mod backoff;
+mod deferred;
 mod hedges;
 mod queue;
 mod router;
@@ -30,7 +32,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kiravale_types::{Timestamp, ValidatorIndex};
+use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 
 use self::backoff::add_jitter;
 use self::hedges::Hedges;
@@ -70,8 +72,10 @@ pub struct SubmitterConfig {
 pub trait PendingRequest {
     /// Returns the size of its encoding.
     fn get_byte_count(&self) -> u64;
-    /// Returns whether it names another request in `after`.
-    fn has_predecessor(&self) -> bool;
+    /// Returns its id, which retries share.
+    fn get_request_id(&self) -> RequestId;
+    /// Returns the id of the request that its `after` requires.
+    fn get_predecessor(&self) -> Option<RequestId>;
     /// Returns its `expires_at`.
     fn get_expires_at(&self) -> Timestamp;
 }
@@ -116,6 +120,8 @@ pub struct Submitter<T> {
     standby_check: StandbyCheck,
     /// When to look for late and expired requests next. `None` only while no request is pending.
     next_check_at: Option<Duration>,
+    /// Present while a request is deferred.
+    next_deferral_tick_at: Option<Duration>,
     actions: Vec<Action>,
 }
 
@@ -139,6 +145,7 @@ impl<T: PendingRequest> Submitter<T> {
             is_checking_home: false,
             standby_check: StandbyCheck::default(),
             next_check_at: None,
+            next_deferral_tick_at: None,
             actions: Vec::new(),
         }
     }
@@ -220,6 +227,11 @@ impl<T: PendingRequest> Submitter<T> {
             (Reply::Expired, _) => self.queue.mark_expired(sequence),
             (Reply::Unconfirmed, _) => self.queue.mark_rejected(sequence),
             (Reply::Rejected, _) => self.handle_failure(validator, now),
+            (Reply::Refused { cause: RefusalCause::PredecessorMissing, .. }, _)
+                if self.current == Some(validator) =>
+            {
+                self.queue.defer_request(sequence)
+            }
             (Reply::Refused { cause, retry_after, alternatives }, _) => {
                 // Without a quorum no certificate can show that the client's own link is fast.
                 if cause.is_failure() && self.is_timely(sequence, now) {
@@ -332,6 +344,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.expiry_query_count += 1;
             self.actions.push(Action::QueryOutcome { tag });
         }
+        self.check_deferred_requests(now);
         self.send_hedges(now);
         self.send_requests(now);
         self.check_upload_window(now);
@@ -355,6 +368,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.probe.as_ref().map(|probe| probe.deadline),
             self.hedges.get_deadline(),
             self.next_check_at,
+            self.next_deferral_tick_at,
         ];
         stream_deadlines.chain(deadlines).flatten().filter(|&time| time > now).min()
     }
@@ -387,6 +401,14 @@ impl<T: PendingRequest> Submitter<T> {
         self.router.record_certificate();
         self.schedule_standby_check(now);
         Some(request)
+    }
+
+    fn check_deferred_requests(&mut self, now: Duration) {
+        if self.next_deferral_tick_at.take_if(|time| *time <= now).is_some() {
+            self.queue.requeue_due_requests();
+        }
+        let tick_at = self.next_deferral_tick_at.unwrap_or(now + deferred::TICK_INTERVAL);
+        self.next_deferral_tick_at = self.queue.has_deferred_requests().then_some(tick_at);
     }
 
     fn is_timely(&self, sequence: u64, now: Duration) -> bool {
@@ -460,7 +482,7 @@ impl<T: PendingRequest> Submitter<T> {
                 stream.record_transmission(sequence, 0);
                 ClientMessage::Lookup { tag: self.queue.mark_sent(sequence, validator, true, now) }
             } else {
-                let (sequence, byte_count) = self.queue.get_next_upload(validator)?;
+                let (sequence, byte_count) = self.queue.select_next_upload(validator)?;
                 if !stream.has_credit(byte_count) {
                     return Some(byte_count);
                 } else if self.upload_window.is_full(self.queue.get_sent_bytes()) {
@@ -474,7 +496,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.actions.push(Action::Send(validator, message));
         }
         // Replies that a validator owes for completed requests must not block the client unnoticed.
-        let (_, byte_count) = self.queue.get_next_upload(validator)?;
+        let (_, byte_count) = self.queue.select_next_upload(validator)?;
         (!self.queue.has_sent_requests(validator)).then_some(byte_count)
     }
 

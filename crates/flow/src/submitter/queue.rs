@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kiravale_types::{Timestamp, ValidatorIndex};
 
+use super::deferred::DeferredRequests;
 use crate::PendingRequest;
 
 /// The low bits of a tag count the attempts, so that a late refusal of one does not undo the next.
@@ -36,6 +37,7 @@ struct StateIndex {
     sent_bytes: u64,
     unqueried: BTreeSet<u64>,
     expired: BTreeSet<u64>,
+    deferred: DeferredRequests,
     /// It has no element that is zero.
     sent_counts: BTreeMap<ValidatorIndex, usize>,
     lookup_count: usize,
@@ -49,6 +51,10 @@ struct Pending<T> {
     attempt: u16,
     /// The time of the first poll after its submission.
     queued_at: Option<Duration>,
+    /// When the target of a hedge last found its predecessor missing.
+    hedge_skipped_at: Option<Duration>,
+    /// A request that leaves [`State::Deferred`] is sent, whatever its predecessor's state.
+    was_deferred: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +66,8 @@ enum State {
         validator: ValidatorIndex,
         is_lookup: bool,
     },
+    /// Its predecessor was missing, or is deferred too.
+    Deferred,
     /// It is past `expires_at`, so it is not sent again, and waits for its outcome query (R3).
     Expired,
     /// A validator has rejected it, and the driver asks others.
@@ -88,8 +96,15 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     pub fn push_request(&mut self, request: T) {
         self.last_sequence += 1;
-        let pending =
-            Pending { request, state: State::Withdrawn, holder: None, attempt: 0, queued_at: None };
+        let pending = Pending {
+            request,
+            state: State::Withdrawn,
+            holder: None,
+            attempt: 0,
+            queued_at: None,
+            hedge_skipped_at: None,
+            was_deferred: false,
+        };
         self.requests.insert(self.last_sequence, pending);
         self.set_state(self.last_sequence, State::Unsent);
     }
@@ -150,12 +165,19 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     /// Returns the sequence number and the size of the next request to upload to `validator`. One
     /// with `after` waits while it could overtake its predecessor.
-    pub fn get_next_upload(&self, validator: ValidatorIndex) -> Option<(u64, u64)> {
-        let sequence = self.get_first_unsent()?;
+    pub fn select_next_upload(&mut self, validator: ValidatorIndex) -> Option<(u64, u64)> {
+        let mut sequence = self.get_first_unsent()?;
+        while self.index.deferred.contains_predecessor(self.get_request(sequence)?)
+            && !self.requests[&sequence].was_deferred
+        {
+            self.set_state(sequence, State::Deferred);
+            sequence = self.get_first_unsent()?;
+        }
         let request = self.get_request(sequence)?;
         let may_overtake =
             self.index.lookup_count > 0 || self.index.sent_counts.keys().any(|&it| it != validator);
-        (!may_overtake || !request.has_predecessor()).then(|| (sequence, request.get_byte_count()))
+        (!may_overtake || request.get_predecessor().is_none())
+            .then(|| (sequence, request.get_byte_count()))
     }
 
     /// Marks a pending request as sent, and returns the tag of this attempt.
@@ -167,6 +189,7 @@ impl<T: PendingRequest> PendingQueue<T> {
         now: Duration,
     ) -> u64 {
         self.set_state(sequence, State::Sent { validator, is_lookup });
+        self.requeue_successors(sequence);
         let pending = self.requests.get_mut(&sequence).expect("the request is pending");
         pending.holder.take_if(|holder| holder.validator != validator);
         pending.holder.get_or_insert(Holder { validator, since: now });
@@ -183,7 +206,8 @@ impl<T: PendingRequest> PendingQueue<T> {
     /// without it, so they are resent behind it.
     pub fn requeue_request(&mut self, sequence: u64, keeps_holder: bool) {
         let later = self.requests.range(sequence + 1..).take_while(|(_, pending)| {
-            matches!(pending.state, State::Sent { .. }) && pending.request.has_predecessor()
+            matches!(pending.state, State::Sent { .. })
+                && pending.request.get_predecessor().is_some()
         });
         let dependents: Vec<_> = later.map(|(&sequence, _)| sequence).collect();
         for dependent in dependents {
@@ -194,6 +218,49 @@ impl<T: PendingRequest> PendingQueue<T> {
         } else {
             self.release_request(sequence, State::Unsent);
         }
+    }
+
+    pub fn defer_request(&mut self, sequence: u64) {
+        self.set_state(sequence, State::Deferred);
+        // Those of an ordered client are consecutive, and its new requests must wait at once.
+        let mut last_sequence = sequence;
+        while let Some((&next, _)) = self.requests.range(last_sequence + 1..).next()
+            && self.defer_sent_successor(next)
+        {
+            last_sequence = next;
+        }
+    }
+
+    pub fn has_deferred_requests(&self) -> bool {
+        !self.index.deferred.is_empty()
+    }
+
+    /// Call it once per [`super::deferred::TICK_INTERVAL`].
+    pub fn requeue_due_requests(&mut self) {
+        // Otherwise new requests would follow those whose refusals are still on their way, without end.
+        for sequence in Vec::from_iter(self.iter_held().map(|(sequence, _)| sequence)) {
+            self.defer_sent_successor(sequence);
+        }
+        for sequence in self.index.deferred.count_tick() {
+            self.set_state(sequence, State::Unsent);
+        }
+    }
+
+    pub fn record_skipped_hedge(&mut self, sequence: u64, now: Duration) {
+        self.requests.entry(sequence).and_modify(|pending| pending.hedge_skipped_at = Some(now));
+    }
+
+    /// Returns the request whose hedge can most likely commit, among those that `suspect` has held since
+    /// `held_since`. One whose predecessor is really missing must not hide the others.
+    pub fn select_hedge(&self, suspect: ValidatorIndex, held_since: Duration) -> Option<u64> {
+        let late = self.requests.iter().filter_map(|(&sequence, pending)| {
+            let holder =
+                pending.holder.filter(|it| it.validator == suspect && it.since <= held_since)?;
+            Some(((pending.hedge_skipped_at, holder.since, sequence), &pending.request))
+        });
+        let late_ids = BTreeSet::from_iter(late.clone().map(|(_, it)| Some(it.get_request_id())));
+        let roots = late.filter(|(_, request)| !late_ids.contains(&request.get_predecessor()));
+        roots.map(|(priority, _)| priority).min().map(|(.., sequence)| sequence)
     }
 
     pub fn requeue_validator(&mut self, validator: ValidatorIndex) {
@@ -277,6 +344,26 @@ impl<T: PendingRequest> PendingQueue<T> {
         sequences.into_iter().filter_map(|sequence| self.remove_request(sequence)).collect()
     }
 
+    /// Defers the request if it is sent and its predecessor is deferred, and returns whether it did.
+    fn defer_sent_successor(&mut self, sequence: u64) -> bool {
+        let Pending { request, state, .. } = &self.requests[&sequence];
+        let is_successor = matches!(state, State::Sent { .. })
+            && self.index.deferred.contains_predecessor(request);
+        if is_successor {
+            self.set_state(sequence, State::Deferred);
+        }
+        is_successor
+    }
+
+    fn requeue_successors(&mut self, sequence: u64) {
+        if self.has_deferred_requests() {
+            for successor in self.index.deferred.list_successors(&self.requests[&sequence].request)
+            {
+                self.set_state(successor, State::Unsent);
+            }
+        }
+    }
+
     fn release_request(&mut self, sequence: u64, state: State) {
         self.set_state(sequence, state);
         self.requests.entry(sequence).and_modify(|pending| pending.holder = None);
@@ -293,6 +380,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             }
             State::Unqueried => _ = index.unqueried.remove(&sequence),
             State::Expired => _ = index.expired.remove(&sequence),
+            State::Deferred => index.deferred.remove_request(sequence, &pending.request),
             State::Sent { validator, is_lookup } => {
                 index.lookup_count -= usize::from(is_lookup);
                 index.sent_bytes -= if is_lookup { 0 } else { byte_count };
@@ -308,6 +396,10 @@ impl<T: PendingRequest> PendingQueue<T> {
             }
             State::Unqueried => _ = index.unqueried.insert(sequence),
             State::Expired => _ = index.expired.insert(sequence),
+            State::Deferred => {
+                pending.was_deferred = true;
+                index.deferred.insert_request(sequence, &pending.request, pending.attempt);
+            }
             State::Sent { validator, is_lookup } => {
                 index.lookup_count += usize::from(is_lookup);
                 index.sent_bytes += if is_lookup { 0 } else { byte_count };

@@ -77,7 +77,9 @@ impl<T: PendingRequest> Submitter<T> {
                 first_holder.filter(|it| it.validator == validator).map_or(now, |it| it.since);
             if stream.poll_ping(is_awaited, sent_at, timeout, now) {
                 let mut demand = Demand { is_ping: true, ..Demand::default() };
-                if is_blocked && let Some((_, byte_count)) = self.queue.get_next_upload(validator) {
+                if is_blocked
+                    && let Some((_, byte_count)) = self.queue.select_next_upload(validator)
+                {
                     demand.backlog_bytes = self.queue.get_unsent_bytes();
                     demand.next_request_bytes = byte_count;
                 }

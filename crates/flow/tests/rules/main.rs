@@ -4,5 +4,6 @@ mod admission;
 mod credit;
 mod failover;
 mod model;
+mod predecessors;
 mod set_change;
 mod standby;

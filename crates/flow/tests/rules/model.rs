@@ -10,7 +10,7 @@ use kiravale_flow::{
 };
 use kiravale_types::MemberId;
 use kiravale_types::status::{PeerStatus, Status};
-use kiravale_types::{Timestamp, TokenBucket, ValidatorIndex};
+use kiravale_types::{RequestId, Timestamp, TokenBucket, ValidatorIndex};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -113,8 +113,12 @@ impl PendingRequest for Request {
         self.byte_count
     }
 
-    fn has_predecessor(&self) -> bool {
-        false
+    fn get_request_id(&self) -> RequestId {
+        RequestId((self.index as u128).to_le_bytes())
+    }
+
+    fn get_predecessor(&self) -> Option<RequestId> {
+        None
     }
 
     fn get_expires_at(&self) -> Timestamp {

@@ -9,7 +9,7 @@ use kiravale_flow::{
     Action, ClientMessage, PeerReporter, PendingRequest, StatusReport, StreamId, Submitter,
     SubmitterConfig,
 };
-use kiravale_types::{Timestamp, ValidatorIndex};
+use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 use rand::RngExt;
 
 use super::api::{ServerMessage, Upload};
@@ -74,8 +74,12 @@ impl PendingRequest for ScheduledRequest {
         self.byte_count as u64
     }
 
-    fn has_predecessor(&self) -> bool {
-        false
+    fn get_request_id(&self) -> RequestId {
+        RequestId((self.index as u128).to_le_bytes())
+    }
+
+    fn get_predecessor(&self) -> Option<RequestId> {
+        None
     }
 
     fn get_expires_at(&self) -> Timestamp {
