@@ -259,7 +259,7 @@ impl Client {
         let (caller, submission) = Submission::open_channel();
         let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
         let mut permit = Box::pin(maybe_done(unconstrained(capacity.clone().acquire_owned())));
-        let is_stream_chain = key.is_none();
+        let chain_takes_after = key != Some(ChainKey::Client);
         let entry = {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
@@ -277,8 +277,7 @@ impl Client {
             }
             return self.resolve_updates(&record).await.map(|_| submission);
         };
-        // Such a chain has taken it as the record's dependency.
-        record.after.take_if(|_| is_stream_chain);
+        record.after.take_if(|_| chain_takes_after);
         if !prerequisites.is_empty() {
             permit.as_mut().await;
             let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;

@@ -20,6 +20,8 @@ pub(super) struct Chain {
     /// Every entry below this number has gone to its submitter.
     sent_end: u64,
     last_recorded_id: Option<RequestId>,
+    /// The last entry with an `after` of its own. It awaits the outcomes of all earlier ones.
+    barrier_number: u64,
     /// The entries whose link can never match: another copy of their predecessor is recorded.
     broken_numbers: BTreeSet<u64>,
     /// The requests that must be signed again, each with the number of its entry.
@@ -114,17 +116,30 @@ impl Chain {
         Some(callers)
     }
 
+    /// Iterates over the entries whose outcomes imply those of all pending ones.
+    pub fn iter_unawaited_ids(&self) -> impl Iterator<Item = RequestId> {
+        self.entries.range(self.barrier_number..).map(|(_, entry)| entry.request_id)
+    }
+
+    /// An entry with `after` must await [`Chain::iter_unawaited_ids`] before it is signed.
     pub fn push_entry(
         &mut self,
         number: u64,
         request_id: RequestId,
+        after: Option<RequestId>,
         has_failed: Option<SharedFlag>,
         caller: oneshot::Sender<Outcome>,
     ) {
+        let dependency = if after.is_some() {
+            self.barrier_number = number;
+            Dependency { after, hint: None }
+        } else {
+            self.attach_entry(number, request_id)
+        };
         let entry = Entry {
             request_id,
             has_failed,
-            dependency: self.attach_entry(number, request_id),
+            dependency,
             revision: 0,
             successor: None,
             is_recorded: false,

@@ -165,7 +165,14 @@ impl Chains {
         }
         predecessors.retain(|(member, _)| member.0 != key);
         predecessors.extend(chain.find_unlinked_update().map(|id| ((key.clone(), id), true)));
-        chain.push_entry(number, request_id, submission.has_failed.clone(), caller);
+        // A request has one `after`, so a row with its own is signed only after its trade's earlier
+        // rows. A failure of those removes it from the chain.
+        let row_after =
+            record.after.filter(|id| matches!(key, ChainKey::Trade(_)) && !chain.is_pending(id));
+        if row_after.is_some() {
+            predecessors.extend(chain.iter_unawaited_ids().map(|id| ((key.clone(), id), false)));
+        }
+        chain.push_entry(number, request_id, row_after, submission.has_failed.clone(), caller);
         let mut prerequisites = Vec::new();
         for ((other_key, id), is_required) in &predecessors {
             let (sender, receiver) = oneshot::channel();

@@ -139,6 +139,7 @@ impl CheckedFile {
     pub fn hash_row(&self, Row { record, .. }: &Row) -> u64 {
         self.hasher.hash_one((
             record.request_id,
+            record.after,
             record.kind as u8,
             &record.trade_id,
             &record.payload,
