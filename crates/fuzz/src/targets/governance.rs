@@ -64,7 +64,7 @@ impl Target for GovernanceEntryTarget {
             Action::RegisterReadOnlyClient { member: get_name(), key },
             Action::LabelClient {
                 member: get_name(),
-                public_key: key.public_key,
+                public_key: client_key,
                 label: "payments".to_owned(),
             },
             Action::RevokeClient { member: get_name(), public_key: client_key },
