@@ -132,6 +132,11 @@ impl Session {
         self.round_trip = round_trip;
     }
 
+    /// While `is_congested`, chunks get shorter symbols and less parity.
+    pub fn set_uplink_congested(&mut self, is_congested: bool) {
+        self.sender.set_uplink_congested(is_congested);
+    }
+
     /// Changes [`SessionOptions::announces_every_chunk`].
     pub fn set_announces_every_chunk(&mut self, is_enabled: bool) {
         self.sender.set_announces_every_chunk(is_enabled);

@@ -17,6 +17,8 @@ pub(super) const MAX_SYMBOL_BYTES: usize = 32 * ETHERNET_SYMBOL_BYTES;
 const MAX_MEAN_WAIT_TICKS: f64 = 0.0015;
 /// The range of the resulting probability of such a wait.
 const WAIT_PROBABILITIES: [f64; 2] = [3e-5, 0.01];
+/// That probability on a congested uplink, where each parity symbol delays all later chunks.
+const CONGESTED_WAIT_PROBABILITY: f64 = 0.1;
 /// The accepted probability that all parity fails, so that a chunk must be resent.
 const MAX_FAILURE_PROBABILITY: f64 = 1e-7;
 /// A chunk gets at most two parity symbols, and one per this many shards. More would fill the uplink.
@@ -41,6 +43,8 @@ pub(super) struct Packetizer {
     pub send_time: u16,
     /// What the peer has reported.
     pub peer_loss: LossReport,
+    /// Whether bandwidth is worth more than processor time and the wait for the next chunk's parity.
+    pub is_uplink_congested: bool,
     counters: LinkCounters,
     encoder: Encoder,
     max_symbol_bytes: usize,
@@ -57,6 +61,7 @@ impl Packetizer {
             feedback: Feedback::default(),
             send_time: 0,
             peer_loss: LossReport::default(),
+            is_uplink_congested: false,
             counters,
             encoder: Encoder::default(),
             max_symbol_bytes: BASE_SYMBOL_BYTES,
@@ -94,9 +99,11 @@ impl Packetizer {
         );
         self.mean_chunk_bytes -= self.mean_chunk_bytes / LENGTH_SMOOTHING_COUNT;
         self.mean_chunk_bytes += chunk_bytes / LENGTH_SMOOTHING_COUNT;
-        let symbol_bytes =
-            choose_symbol_bytes(chunk_bytes, self.mean_chunk_bytes, open_parity_count)
-                .min(self.max_symbol_bytes);
+        // One parity symbol is a smaller part of a chunk with more shards.
+        let covering_count =
+            if self.is_uplink_congested { MAX_OPEN_PARITY_COUNT } else { open_parity_count };
+        let symbol_bytes = choose_symbol_bytes(chunk_bytes, self.mean_chunk_bytes, covering_count)
+            .min(self.max_symbol_bytes);
         let shard_bytes = symbol_bytes - SHARD_HEADER_BYTES;
         let shard_count = chunk_bytes.div_ceil(shard_bytes);
         self.counters.add_events(LinkEvent::DataDatagram, shard_count);
@@ -155,7 +162,10 @@ impl Packetizer {
 
     fn choose_parity_count(&self, source_count: usize) -> usize {
         let [min, max] = WAIT_PROBABILITIES;
-        let wait_probability = (MAX_MEAN_WAIT_TICKS * self.chunks_per_tick).clamp(min, max);
+        let wait_probability = match self.is_uplink_congested {
+            true if source_count > MAX_DEFERRED_SHARD_COUNT => CONGESTED_WAIT_PROBABILITY,
+            _ => (MAX_MEAN_WAIT_TICKS * self.chunks_per_tick).clamp(min, max),
+        };
         let max_count = 2 + source_count / SHARDS_PER_EXTRA_PARITY;
         self.peer_loss.choose_parity_count(source_count, wait_probability, max_count)
     }

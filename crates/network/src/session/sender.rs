@@ -142,6 +142,10 @@ impl Sender {
         self.packetizer.send_time = send_time;
     }
 
+    pub fn set_uplink_congested(&mut self, is_congested: bool) {
+        self.packetizer.is_uplink_congested = is_congested;
+    }
+
     pub fn set_announces_every_chunk(&mut self, is_enabled: bool) {
         self.options.announces_every_chunk = is_enabled;
     }

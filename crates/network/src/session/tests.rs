@@ -139,6 +139,23 @@ fn parity_restores_nearly_every_chunk_at_one_percent_loss() {
 }
 
 #[test]
+fn congested_uplink_sends_little_parity_that_still_restores_chunks() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.sender.set_uplink_congested(true);
+    let (chunk_count, chunk_bytes, mut sent_bytes) = (600, 20_000, 0);
+    for index in 0..chunk_count {
+        pair.drops_requests = index > 100;
+        let mut packets = pair.create_packets(chunk_bytes);
+        sent_bytes += packets.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        packets.retain(|&(number, _)| number % 300 >= 3 || index > chunk_count - 10);
+        pair.deliver_packets(packets);
+        pair.run_ticks((index % 4 == 0).into());
+    }
+    pair.assert_delivered();
+    assert!(sent_bytes < chunk_count * chunk_bytes * 113 / 100, "sent_bytes is {sent_bytes}");
+}
+
+#[test]
 fn parity_of_later_chunks_restores_bursts_that_span_chunks() {
     for max_chunk_bytes in [400, 4000, 30_000] {
         let mut pair = Pair::start_on_datagrams();

@@ -74,6 +74,8 @@ pub(crate) struct TurnRequest {
 struct Shared {
     /// [`LinkMeter::get_pace`].
     bytes_per_s: AtomicU64,
+    /// The same at the configured rate.
+    max_bytes_per_s: u64,
     /// The bytes that TCP connections have received in the current interval.
     stream_input_bytes: AtomicU64,
     meter: Mutex<MeterState>,
@@ -148,6 +150,7 @@ impl Uplink {
         let (interval_started_at, sent_bytes) = (Instant::now(), Default::default());
         Self(Arc::new(Shared {
             bytes_per_s: AtomicU64::new(meter.get_pace() as u64),
+            max_bytes_per_s: meter.get_pace() as u64,
             stream_input_bytes: AtomicU64::new(0),
             meter: Mutex::new(MeterState {
                 meter,
@@ -204,6 +207,11 @@ impl Uplink {
     /// Counts `byte_count` bytes from a TCP connection as delivered by the downlink.
     pub(crate) fn record_stream_input(&self, byte_count: usize) {
         self.0.stream_input_bytes.fetch_add(add_tcp_headers(byte_count) as u64, Ordering::Relaxed);
+    }
+
+    /// Returns whether a recent overload has shown that the link is slower than configured.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.0.bytes_per_s.load(Ordering::Relaxed) < self.0.max_bytes_per_s
     }
 
     fn get_pace(&self) -> f64 {

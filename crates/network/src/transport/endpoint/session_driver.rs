@@ -361,6 +361,8 @@ impl SessionDriver {
         let (Buffers { parts, datagrams, .. }, now) = (&mut *round.buffers, Instant::now());
         let is_unordered = self.channel == Channel::Lane && info.has_whole_frames;
         self.session.set_time(now - round.clock_origin);
+        self.session
+            .set_uplink_congested(self.channel == Channel::Lane && round.uplink.is_congested());
         self.session.send_chunk(parts.drain(..), is_unordered, datagrams);
         let needs_mtu = info.chunk_bytes >= MIN_JUMBO_CHUNK_BYTES && !datagrams.is_empty();
         if let Some(mtu) = self.unprobed_mtu.take_if(|_| needs_mtu) {
