@@ -75,6 +75,7 @@ COMMANDS = [
     "governance withdraw --key={keys}/governance-0.key {withdrawn_proposal}",
     "governance register-client --key={keys}/governance-0.key {directory}/new-client.key",
     "governance register-encryption-key --key={keys}/governance-4.key {directory}/encryption.pem",
+    "governance label-client --key={keys}/governance-0.key {keys}/client-0.key payments",
     "governance revoke-client --key={keys}/governance-2.key {keys}/client-2.key",
     "governance replace-key --key={keys}/governance-5.key {directory}/new-governance.key",
     "governance change-addresses --key={keys}/governance-0.key --member=member-6"
