@@ -61,6 +61,8 @@ pub fn append_csv_row(entry: &Entry, client: &Client, output: &mut Vec<u8>) {
     append_text_cell(&row.member, output);
     output.push(b',');
     output.extend_from_slice(row.streams.as_bytes());
+    output.push(b',');
+    output.extend_from_slice(row.encryption.as_bytes());
     output.extend_from_slice(b"\r\n");
 }
 
