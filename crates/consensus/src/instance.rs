@@ -33,7 +33,7 @@ pub(crate) trait Instance: Send {
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message);
 
     /// Returns the recipients of this validator's durable vote, or `None` for all validators.
-    fn route_own_vote(&mut self, _message: &Message) -> Option<ValidatorSet> {
+    fn route_own_vote(&mut self, _: &mut Environment, _: &Message) -> Option<ValidatorSet> {
         None
     }
 

@@ -46,7 +46,9 @@ pub use kiravale_kernel::{
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use link::LinkEvent;
-pub use message::{Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message};
+pub use message::{
+    Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message, VotePlan,
+};
 pub use record::{LogError, Record, StateRecord, create_replay_filter, decode_log};
 pub use recovery::{
     ReconstructionError, has_completed_start, is_state_lost, reconstruct_log, verify_logged_message,

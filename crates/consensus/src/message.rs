@@ -8,9 +8,9 @@ use kiravale_kernel::{
 };
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{
-    AbortCertificate, BatchId, Block, CertifiedHead, Complaint, Digest, Epoch, Height, Incarnation,
-    LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex, ValidatorSet, View,
-    Vote, VoteCertificate,
+    AbortCertificate, BatchId, Block, CertifiedHead, Committee, Complaint, Digest, Epoch, Height,
+    Incarnation, LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex,
+    ValidatorSet, View, Vote, VoteCertificate,
 };
 
 use crate::dissemination::peers::SyncStage;
@@ -78,6 +78,32 @@ pub enum Message {
     Skip(Signed<Skip>),
     /// B1.
     SkipCertificate(Arc<SkipCertificate>),
+    /// O4.
+    VotePlan(Arc<VotePlan>),
+}
+
+/// O4: the sequencer's routes for the votes on its next proposal.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct VotePlan {
+    /// The epoch of the block.
+    pub epoch: Epoch,
+    /// Its height.
+    pub height: Height,
+    /// By validator, the one that combines the votes and sends it the certificates.
+    pub collectors: Vec<ValidatorIndex>,
+    /// The validators that vote commit as soon as the block is prepared.
+    pub commit_voters: ValidatorSet,
+}
+
+impl VotePlan {
+    pub(crate) fn is_well_formed(&self, committee: &Committee) -> bool {
+        self.collectors.len() == committee.get_size()
+            && self.collectors.iter().all(|it| self.collectors.get(it.as_usize()) == Some(it))
+    }
+
+    pub(crate) fn list_collectors(&self) -> ValidatorSet {
+        self.collectors.iter().copied().collect()
+    }
 }
 
 /// The sender's statement that its stored ledger was damaged. It is repeated until the next seal.
@@ -211,6 +237,8 @@ pub enum FetchItem {
     AbortHistory(ValidatorIndex, Digest),
     /// The certificates that ended a view.
     ViewCertificates(Epoch, View),
+    /// The committed head, if it is at least this high (O4).
+    Head(Height),
 }
 
 impl Message {
@@ -242,6 +270,7 @@ impl Message {
             Self::Abort(abort) => Some(abort.get_epoch()),
             Self::Skip(statement) => Some(statement.body.epoch),
             Self::SkipCertificate(certificate) => Some(certificate.skip.epoch),
+            Self::VotePlan(plan) => Some(plan.epoch),
             Self::Match(statement) => Some(statement.body.epoch),
             _ => self.get_vote().map(|vote| vote.body.epoch),
         }

@@ -28,7 +28,7 @@ pub(crate) fn release_synced(
     instance: &mut dyn Instance,
 ) -> Option<Message> {
     let message = Message::from(&voter.release_synced(env)?);
-    match instance.route_own_vote(&message) {
+    match instance.route_own_vote(env, &message) {
         Some(peers) => peers.iter().for_each(|it| env.send(Recipient::One(it), message.clone())),
         None => env.send(Recipient::All, message.clone()),
     }

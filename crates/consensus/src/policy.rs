@@ -218,6 +218,8 @@ pub const MIN_ANSWER_BYTES: usize = 4096;
 
 /// By how much n accept votes may be later than q commit votes, for a block to do without the latter.
 pub const UNANIMITY_MARGIN: Duration = ms(50);
+/// The longest one-way delay within a site, whose validators share a collector.
+pub const MAX_SITE_DELAY: Duration = ms(5);
 /// How long all votes go to all validators after n accept votes were late.
 pub const VOTE_BROADCAST_DURATION: Duration = ms(10_000);
 

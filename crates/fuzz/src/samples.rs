@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use kiravale_consensus::{
     AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, LogIdentity, Message,
-    OptimisticProposal, SignedHistory,
+    OptimisticProposal, SignedHistory, VotePlan,
 };
 use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
@@ -137,7 +137,14 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             FetchItem::Proposal(certificate.body),
             FetchItem::AbortHistory(SIGNER, digest),
             FetchItem::ViewCertificates(epoch, view),
+            FetchItem::Head(Height(1)),
         ]),
+        Message::VotePlan(Arc::new(VotePlan {
+            epoch,
+            height: Height(1),
+            collectors: vec![SIGNER; 4],
+            commit_voters: [SIGNER].into_iter().collect(),
+        })),
         Message::Block(block.clone()),
         Message::Head(head.clone()),
         Message::Vote(sign_vote(VoteKind::Notarize)),

@@ -127,7 +127,7 @@ fn describe_message(message: &Message) -> Option<String> {
     let describe_signed =
         |vote: &Signed<Vote>| format!("{} by v{}", describe_vote(&vote.body), vote.signer);
     Some(match message {
-        Message::Heartbeat(_) | Message::RoundTrips(_) => return None,
+        Message::Heartbeat(_) | Message::RoundTrips(_) | Message::VotePlan(_) => return None,
         Message::Announcements(announcements) => {
             let items = announcements.iter().map(|announcement| {
                 let suffix = if announcement.is_verified { " verified" } else { "" };

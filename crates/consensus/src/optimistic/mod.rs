@@ -8,6 +8,7 @@
 
 mod complaints;
 mod sequencer;
+mod vote_planner;
 mod vote_routing;
 
 use std::collections::BTreeMap;
@@ -21,11 +22,12 @@ use kiravale_types::{
 
 use self::complaints::{Complaints, PendingWork};
 use self::sequencer::Sequencer;
-use self::vote_routing::{VoteRouting, find_collectors};
+use self::vote_routing::VoteRouting;
+use crate::dissemination::Environment;
 use crate::instance::{Abort, Context, Instance, InstanceSummary};
 use crate::policy::PROCESSING_MARGIN;
 use crate::tally::Tally;
-use crate::{FetchItem, Message, OptimisticProposal, Recipient};
+use crate::{FetchItem, Message, OptimisticProposal};
 
 pub(crate) struct Optimistic {
     epoch: Epoch,
@@ -151,6 +153,7 @@ impl Optimistic {
             if self.routing.is_commit_vote_due(env, Height(height))
                 && let Some(certificate) = self.accept_votes.certify(env, height, quorum)
             {
+                self.routing.forward_certificate(env, &certificate);
                 voter.insert_prepare(env, certificate);
                 voter.vote_commit(env);
             }
@@ -171,13 +174,7 @@ impl Optimistic {
             let certified_height = highest.map_or(0, |certificate| certificate.body.round);
             if let Some(certificate) = tally.certify_highest(env, certified_height, threshold) {
                 env.count_branch(branch);
-                // O4: the others may have none of these votes.
-                if self.sequencer == env.config.own_index
-                    && let Some((proposal, _)) = self.proposals.get(&Height(certificate.body.round))
-                    && find_collectors(env, self.sequencer, &proposal.block).is_some()
-                {
-                    env.send(Recipient::All, Message::from(&certificate));
-                }
+                self.routing.forward_certificate(env, &certificate);
                 chain.insert_certificate(env, certificate);
             }
         }
@@ -240,6 +237,13 @@ impl Instance for Optimistic {
     fn handle_message(&mut self, context: &mut Context, from: ValidatorIndex, message: Message) {
         match message {
             Message::OptimisticProposal(proposal) => self.handle_proposal(context, from, proposal),
+            Message::VotePlan(plan) => {
+                let is_valid =
+                    from == self.sequencer && plan.is_well_formed(context.env.get_committee());
+                if context.env.require_valid(from, is_valid) {
+                    self.routing.next_plan = Some(plan);
+                }
+            }
             Message::Vote(vote) => self.handle_vote(context, &vote),
             Message::Certificate(votes) if context.voter.is_new_prepare(&votes.body) => {
                 if let Some(certificate) = context.env.verify_certificate(from, votes) {
@@ -260,10 +264,13 @@ impl Instance for Optimistic {
         }
     }
 
-    fn route_own_vote(&mut self, message: &Message) -> Option<ValidatorSet> {
+    fn route_own_vote(&mut self, env: &mut Environment, message: &Message) -> Option<ValidatorSet> {
         match message {
-            Message::Vote(vote) if vote.body.kind == VoteKind::Accept => {
-                self.routing.route_vote(vote)
+            _ if message.get_epoch() != Some(self.epoch) => None,
+            Message::Vote(vote) => self.routing.route_vote(vote),
+            Message::OptimisticProposal(proposal) => {
+                self.routing.send_plan(env, &proposal.block);
+                None
             }
             _ => None,
         }

@@ -1,19 +1,27 @@
-//! O4: while all n validators answer in time, a block commits on its accept votes, and only its
-//! collectors wait for those. Otherwise every vote goes to every validator at once.
+//! O4: while all n validators answer in time, votes follow the sequencer's plan for their block.
+//! Otherwise every vote goes to every validator at once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_types::{Block, Height, Signed, ValidatorIndex, ValidatorSet, Vote};
+use kiravale_kernel::Verified;
+use kiravale_types::{
+    Block, Height, Signed, ValidatorIndex, ValidatorSet, Vote, VoteCertificate, VoteKind,
+};
 
+use super::vote_planner::VotePlanner;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::select_lowest;
 use crate::policy::{PROCESSING_MARGIN, UNANIMITY_MARGIN, VOTE_BROADCAST_DURATION};
-use crate::{Message, Recipient};
+use crate::{FetchItem, Message, Recipient, VotePlan};
 
 #[derive(Default)]
 pub(super) struct VoteRouting {
-    /// The uncommitted blocks for which n accept votes are expected.
+    planner: VotePlanner,
+    /// The last plan of the sequencer, which precedes its proposal on the link.
+    pub next_plan: Option<Arc<VotePlan>>,
+    /// The uncommitted blocks that have a plan.
     routes: BTreeMap<Height, VoteRoute>,
     /// When this validator last cast an accept vote.
     accepted_at: Duration,
@@ -22,49 +30,92 @@ pub(super) struct VoteRouting {
 struct VoteRoute {
     /// `None` stands for all validators.
     collectors: Option<ValidatorSet>,
-    /// When the commit certificate is late.
-    deadline: Duration,
-    /// The own accept vote, once it has been sent to `collectors`.
-    sent_vote: Option<Signed<Vote>>,
+    /// The sequencer and the owners of the block's batches.
+    waiting_validators: ValidatorSet,
+    commit_voters: ValidatorSet,
+    /// The validators whose collector this one is.
+    members: ValidatorSet,
+    /// When the commit certificate is late, or `None` if the own votes do not follow the plan.
+    deadline: Option<Duration>,
+    /// The own votes that only collectors have got.
+    sent_votes: Vec<Signed<Vote>>,
 }
 
 impl VoteRouting {
-    pub fn insert_block(&mut self, env: &Environment, sequencer: ValidatorIndex, block: &Block) {
-        if let Some(round_trip) = predict_unanimous_round_trip(env, sequencer) {
-            let route = VoteRoute {
-                collectors: find_collectors(env, sequencer, block),
-                deadline: env.get_time()
-                    + round_trip
-                    + PROCESSING_MARGIN
-                    + 3 * env.get_congestion(),
-                sent_vote: None,
-            };
-            self.routes.insert(block.header.height, route);
+    /// Broadcasts the plan for the own proposal of `block`, if n accept votes are expected.
+    pub fn send_plan(&mut self, env: &mut Environment, block: &Block) {
+        if predict_unanimous_round_trip(env, env.config.own_index).is_some() {
+            let plan = self.next_plan.insert(Arc::new(self.planner.plan_votes(env, block)));
+            env.send(Recipient::All, Message::VotePlan(plan.clone()));
         }
     }
 
-    /// Returns the recipients of the own accept `vote`, or `None` for all validators.
+    pub fn insert_block(&mut self, env: &Environment, sequencer: ValidatorIndex, block: &Block) {
+        let Some(plan) = self.next_plan.take_if(|it| it.height == block.header.height) else {
+            return;
+        };
+        let (committee, owners) =
+            (env.get_committee(), block.inputs.tips.iter().map(|it| it.owner));
+        let is_member =
+            |it: &ValidatorIndex| plan.collectors[it.as_usize()] == env.config.own_index;
+        let route = VoteRoute {
+            collectors: Some(plan.list_collectors()).filter(|it| it.len() < committee.get_size()),
+            waiting_validators: owners.chain([sequencer]).collect(),
+            commit_voters: plan.commit_voters,
+            members: committee.iter_validators().filter(is_member).collect(),
+            deadline: predict_unanimous_round_trip(env, sequencer).map(|round_trip| {
+                env.get_time() + round_trip + PROCESSING_MARGIN + 3 * env.get_congestion()
+            }),
+            sent_votes: Vec::new(),
+        };
+        self.routes.insert(block.header.height, route);
+    }
+
+    /// Returns the recipients of the own accept or commit `vote`, or `None` for all validators.
     pub fn route_vote(&mut self, vote: &Signed<Vote>) -> Option<ValidatorSet> {
         let route = self.routes.get_mut(&Height(vote.body.round))?;
-        route.collectors.inspect(|_| route.sent_vote = Some(*vote))
+        let mut recipients = route.deadline.and(route.collectors)?;
+        if vote.body.kind == VoteKind::Commit {
+            // An unplanned one means that others have found the block late.
+            route.commit_voters.contains(vote.signer).then_some(())?;
+            recipients = recipients.intersection(route.waiting_validators);
+        }
+        route.sent_votes.push(*vote);
+        Some(recipients)
+    }
+
+    /// Sends a `certificate` that this validator has combined to those for which it collects.
+    pub fn forward_certificate(
+        &self,
+        env: &mut Environment,
+        certificate: &Verified<VoteCertificate>,
+    ) {
+        let Some(route) = self.routes.get(&Height(certificate.body.round)) else { return };
+        let is_committing = certificate.is_committing(env.get_committee());
+        for member in route.members.iter() {
+            if is_committing || route.commit_voters.contains(member) {
+                env.send(Recipient::One(member), Message::from(certificate));
+            }
+        }
     }
 
     /// Returns whether every validator should receive n accept votes for the block at `height`.
     pub fn are_all_votes_expected(&self, height: Height) -> bool {
-        self.routes.get(&height).is_some_and(|route| route.collectors.is_none())
+        self.get_followed_route(height).is_some_and(|route| route.collectors.is_none())
     }
 
     pub fn record_accept(&mut self, env: &Environment) {
         self.accepted_at = env.get_time();
     }
 
-    /// Returns whether to vote commit for the prepared block at `height`. In a stream of blocks that vote
-    /// waits for the next accept vote, whose sync and packets it then shares.
+    /// Returns whether to vote commit for the prepared block at `height`. In a stream of blocks, a vote
+    /// that no quorum waits for shares the sync and the packets of the next accept vote.
     pub fn is_commit_vote_due(&self, env: &mut Environment, height: Height) -> bool {
-        self.routes.get(&height).is_none_or(|route| {
+        self.get_followed_route(height).is_none_or(|route| {
             match route.collectors {
+                _ if !route.members.intersection(route.commit_voters).is_empty() => true,
                 // Any other validator has a quorum's votes only if their signers found the block late.
-                Some(collectors) => !collectors.contains(env.config.own_index),
+                Some(_) => route.members.is_empty(),
                 None => {
                     self.accepted_at == env.get_time()
                         || env.is_due(self.accepted_at + env.timing.block_interval * 3 / 2)
@@ -80,28 +131,24 @@ impl VoteRouting {
 
     /// If a block above `certified_height` is late, broadcasts the votes so far, and asks for all votes.
     pub fn poll(&mut self, env: &mut Environment, certified_height: Height) {
-        let oldest = self.routes.range(certified_height.next()..).next();
-        if oldest.is_some_and(|(_, route)| env.is_due(route.deadline)) {
-            env.count_branch("unanimity_late");
-            env.timing.needs_all_votes_until = env.get_time() + VOTE_BROADCAST_DURATION;
-            for vote in std::mem::take(&mut self.routes).into_values().filter_map(|it| it.sent_vote)
-            {
-                env.send(Recipient::All, Message::Vote(vote));
-            }
+        let mut routes = self.routes.range(certified_height.next()..);
+        let oldest = routes.find_map(|(&height, it)| Some((height, it.collectors, it.deadline?)));
+        let Some((height, collectors, _)) = oldest.filter(|it| env.is_due(it.2)) else { return };
+        env.count_branch("unanimity_late");
+        env.timing.needs_all_votes_until = env.get_time() + VOTE_BROADCAST_DURATION;
+        // If only the own collector has failed, the others have committed and cast no further vote.
+        for collector in collectors.unwrap_or_default().iter() {
+            env.send(Recipient::One(collector), Message::Fetch(vec![FetchItem::Head(height)]));
+        }
+        for route in self.routes.values_mut() {
+            route.deadline = None;
+            route.sent_votes.drain(..).for_each(|it| env.send(Recipient::All, Message::Vote(it)));
         }
     }
-}
 
-/// Returns the sequencer and the owners of the batches of `block`, whose clients wait for it. It returns
-/// `None` if they are a quorum, because commit votes then gain time at little cost.
-pub(super) fn find_collectors(
-    env: &Environment,
-    sequencer: ValidatorIndex,
-    block: &Block,
-) -> Option<ValidatorSet> {
-    let collectors: ValidatorSet =
-        block.inputs.tips.iter().map(|tip| tip.owner).chain([sequencer]).collect();
-    (collectors.len() < env.get_committee().get_quorum()).then_some(collectors)
+    fn get_followed_route(&self, height: Height) -> Option<&VoteRoute> {
+        self.routes.get(&height).filter(|route| route.deadline.is_some())
+    }
 }
 
 /// Returns the time from a proposal until `sequencer` has n accept votes, or `None` if a validator may

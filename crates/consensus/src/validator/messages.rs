@@ -177,6 +177,10 @@ impl Validator {
                 });
                 blocks.take(block_count).cloned().map(Message::Block).collect()
             }
+            FetchItem::Head(height) => {
+                let head = chain.get_head().filter(|head| head.header.height >= *height);
+                head.cloned().map(Message::Head).into_iter().collect()
+            }
             _ => self.instance.get_fetched(item),
         };
         messages

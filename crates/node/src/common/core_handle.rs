@@ -42,7 +42,7 @@ pub struct CoreHandle {
 pub(crate) struct QueuedEvent {
     pub event: Event,
     pub queued_at: Instant,
-    /// Whether it is a heartbeat or a report of round trips, which does not wake an idle core.
+    /// Whether it is a heartbeat, a report of round trips or a vote plan, which does not wake an idle core.
     pub is_deferred: bool,
     /// For an event from a peer, its share of that peer's input limit.
     pub _permit: Option<InputPermit>,
@@ -153,12 +153,23 @@ impl CoreHandle {
                 | Event::Synced(_)
                 | Event::Link(
                     _,
-                    LinkEvent::Message(_, Message::OptimisticProposal(_) | Message::BftProposal(_))
+                    LinkEvent::Message(
+                        _,
+                        Message::OptimisticProposal(_)
+                            | Message::BftProposal(_)
+                            | Message::Certificate(_)
+                    )
                 )
         );
         let is_deferred = matches!(
             event,
-            Event::Link(_, LinkEvent::Message(_, Message::Heartbeat(_) | Message::RoundTrips(_)))
+            Event::Link(
+                _,
+                LinkEvent::Message(
+                    _,
+                    Message::Heartbeat(_) | Message::RoundTrips(_) | Message::VotePlan(_)
+                )
+            )
         );
         let queued = QueuedEvent { event, queued_at: Instant::now(), is_deferred, _permit: permit };
         self.inbox.extend([queued], !is_deferred);

@@ -273,7 +273,12 @@ impl Lanes {
         let is_new = self.committed_cut.is_below(&id)
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
-            let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN + 3 * env.get_congestion();
+            let delay = env.timing.quorum_round_trip
+                + PROCESSING_MARGIN
+                + 3 * env
+                    .timing
+                    .pacing_interval
+                    .saturating_sub(env.config.parameters.min_pacing_interval);
             self.arrivals.push_back((env.get_time() + delay, id));
             self.announcer.add_receipt(id);
         }

@@ -140,7 +140,10 @@ fn choose_verification_role(
 
 pub(super) fn is_saturated(env: &Environment) -> bool {
     let backlog = env.backlog.mean.max(env.backlog.get_verification_backlog(env.get_time()));
-    backlog + 2 * env.get_congestion() > IDLE_BACKLOG
+    // A few signatures cost less than the packets of their statements.
+    let congestion =
+        env.get_congestion() * u32::from(env.grants.get_total_rate() >= QUIET_BYTES_PER_S);
+    backlog + 2 * congestion > IDLE_BACKLOG
 }
 
 /// The verifiers are the healthy validators of the densest region, whose statements reach the others
