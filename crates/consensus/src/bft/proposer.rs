@@ -1,11 +1,13 @@
 //! B1, B6, B8, B9, H1: this validator's proposals.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_types::{
     Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
 };
 
+use super::views::get_batch_deadline;
 use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::BuildId;
 use crate::instance::Context;
@@ -19,10 +21,16 @@ pub(super) struct OwnBuild {
     id: BuildId,
     parent_view: View,
     view: View,
+    /// See [`Bft::find_early_parent`].
+    is_early: bool,
 }
 
 impl Bft {
     pub(super) fn poll_proposer(&mut self, context: &mut Context) {
+        if let Some(parent) = self.find_early_parent(context) {
+            return self.poll_early_proposal(context, parent);
+        }
+        self.build.take_if(|own| own.is_early && self.current.is_open);
         let view = self.get_voting_view(context);
         let is_proposer = context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
             && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
@@ -48,6 +56,79 @@ impl Bft {
         if context.env.is_due(self.propose_at) {
             // Whatever is not ready is tried again at the next poll.
             let _ = self.start_proposal(context, view);
+        }
+    }
+
+    /// B9: the next leader starts its term once it has voted in the last view of the current one, so that
+    /// voters hold its proposals when they get that view's notarization. It returns the view and state to
+    /// extend, until the own votes have reached those proposals.
+    fn find_early_parent(&self, context: &Context) -> Option<(View, Arc<ChainState>)> {
+        let (Context { env, chain, voter, .. }, current) = (context, self.current.view);
+        if self.current.is_open
+            || env.is_stopping
+            || voter.has_binding_nullify_vote(self.epoch, current)
+        {
+            return None;
+        }
+        let last_view = self.terms.get_last_view(current);
+        let last_vote = self.get_last_notarize_vote(context).filter(|it| it.round == last_view.0);
+        let (leader, (view, head)) = match last_vote {
+            Some(vote) => {
+                let state = chain.tree.get_state(&vote.digest)?;
+                let proposal = self.early_proposal.filter(|&(view, _)| view > last_view);
+                let leader = self.schedule.find_live_leader(&env.peers, state, last_view.next());
+                (leader, proposal.unwrap_or((last_view, vote.digest)))
+            }
+            None => {
+                let views = self.get_voting_view(context)..last_view;
+                (self.current.leader?, self.early_proposal.filter(|it| views.contains(&it.0))?)
+            }
+        };
+        // The next view is open if work is overdue by then (B6), and this validator could not join its draw.
+        let is_on_time = get_batch_deadline(context, Duration::ZERO)
+            .is_none_or(|it| env.get_time() + env.timing.quorum_round_trip < it);
+        let is_permitted = leader == env.config.own_index
+            && is_on_time
+            && view < self.terms.get_last_view(last_view.next())
+            && view.0 - current.0 < MAX_PIPELINE_DEPTH
+            && voter.can_cast(VoteKind::Propose, self.epoch, view.next().0);
+        Some((view, chain.tree.get_state(&head).filter(|_| is_permitted)?.clone()))
+    }
+
+    fn poll_early_proposal(
+        &mut self,
+        context: &mut Context,
+        (parent_view, parent): (View, Arc<ChainState>),
+    ) {
+        let view = parent_view.next();
+        if let Some(build) = self.build.filter(|own| own.view == view) {
+            if let Ok(block) = context.chain.tree.get_own_block(build.id) {
+                let head = block.header.compute_hash();
+                context.env.count_branch("proposal_early");
+                context.env.request_poll();
+                self.early_proposal = Some((view, head));
+                self.send_proposal(context, (parent_view, view), head, Some(block));
+            }
+            return;
+        }
+        // Only `select_inputs` proposes a seal.
+        let is_seal_next = context.switch_policy.can_seal || parent.registry.is_set_change_due();
+        if is_seal_next
+            || self.is_chain_closed(context, &parent)
+            || !context.env.is_due(self.propose_at)
+        {
+            return;
+        }
+        let Context { env, lanes, chain, .. } = context;
+        let inputs = BlockInputs {
+            tips: lanes.select_received_tips(env, &parent),
+            ..BlockInputs::default()
+        };
+        if !inputs.tips.is_empty() {
+            let time = (self.epoch, env.choose_timestamp(parent.header.timestamp));
+            let id = chain.tree.start_own_build(env, lanes, &parent, time, inputs);
+            self.build = id.map(|id| OwnBuild { id, parent_view, view, is_early: true });
+            self.propose_at = env.get_time() + env.timing.block_interval;
         }
     }
 
@@ -83,7 +164,7 @@ impl Bft {
         let interval = env.timing.block_interval
             * u32::from(!parent.registry.is_set_change_due() || !is_handover);
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
-        self.build = id.map(|id| OwnBuild { id, parent_view, view });
+        self.build = id.map(|id| OwnBuild { id, parent_view, view, is_early: false });
         self.propose_at = env.get_time() + interval;
         Ok(())
     }

@@ -75,26 +75,43 @@ impl LeaderSchedule {
         parent: &ChainState,
         view: View,
     ) -> ValidatorIndex {
+        let is_down = |&it: &ValidatorIndex| {
+            peers.has_stable_quorum()
+                && (peers.is_stalled(it) || peers.is_far_behind(it))
+                && peers.get_successor(it).is_none()
+        };
         let views =
             std::iter::successors(Some(view), |&it| Some(self.terms.get_last_view(it).next()));
         (views.take(self.max_skipped_count + 1).map(|it| self.get_leader(parent, it)))
-            .find(|&it| {
-                !(peers.is_stalled(it) || peers.is_far_behind(it))
-                    || peers.get_successor(it).is_some()
+            .find(|it| !is_down(it))
+            .unwrap_or_else(|| {
+                self.select_leader(
+                    parent,
+                    view,
+                    self.order.iter().copied().filter(is_down).collect(),
+                )
             })
-            .filter(|_| peers.has_stable_quorum())
-            .unwrap_or_else(|| self.get_leader(parent, view))
     }
 
     /// Returns the leader of `view`. `parent` is the state that its proposal extends, on which
     /// all validators agree even if they have finalized different prefixes.
     pub fn get_leader(&self, parent: &ChainState, view: View) -> ValidatorIndex {
+        self.select_leader(parent, view, ValidatorSet::default())
+    }
+
+    /// `down_validators` are the first of the f that are skipped, which ends the backoff of as many others.
+    fn select_leader(
+        &self,
+        parent: &ChainState,
+        view: View,
+        down_validators: ValidatorSet,
+    ) -> ValidatorIndex {
         let now = parent.header.timestamp;
-        let suspended = parent.registry.get_suspended();
+        let absent = parent.registry.get_suspended().union(down_validators);
         let mut skip_ends: Vec<_> = (self.order.iter())
             .filter_map(|&validator| {
                 let record = &parent.validators[validator.as_usize()];
-                if record.conduct.flag.is_some() || suspended.contains(validator) {
+                if record.conduct.flag.is_some() || absent.contains(validator) {
                     return Some((Reverse(Timestamp(u64::MAX)), validator));
                 }
                 let backoff = record.leader_backoff;

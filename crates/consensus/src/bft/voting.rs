@@ -184,8 +184,13 @@ impl Bft {
             > tips.len().max(env.get_committee().get_fault_limit())
     }
 
+    /// Ignores an early proposal (B9) on a view that has been nullified instead of notarized.
     fn get_leader_proposal(&self) -> Option<Verified<BftProposal>> {
-        self.proposals.get(self.current.view, self.current.leader?).cloned()
+        let proposal = self.proposals.get(self.current.view, self.current.leader?)?;
+        let is_obsolete = self.certificates.get_nullification(proposal.parent_view).is_some()
+            && self.certificates.get_notarization(proposal.parent_view).is_none()
+            && proposal.vrf_proof.is_none();
+        (!is_obsolete).then(|| proposal.clone())
     }
 
     /// Checks `proposal`, and rejects it permanently if it is invalid.
