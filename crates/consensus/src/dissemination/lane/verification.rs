@@ -10,7 +10,7 @@ use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::flow::Job;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{HIDDEN_DETOUR, IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT, QUIET_BYTES_PER_S};
+use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT, QUIET_BYTES_PER_S};
 
 /// Two validators' estimates of one link's delay differ by less than this.
 const VERIFIER_DISTANCE_MARGIN: Duration = Duration::from_millis(3);
@@ -132,8 +132,10 @@ fn choose_verification_role(
         return (verifiers.count() < validators.count()).then_some(VerificationRole::Verifier);
     }
     let arrivals = verifiers.map(|it| get_distance(it) + peers.get_link_delay(it, own_index));
-    let tolerance =
-        env.slack.get_slack(peers, sequencer, own_index) + HIDDEN_DETOUR + 2 * env.get_congestion();
+    // A dependent waits for the slowest verifier, so only short processors justify more than its slack.
+    let tolerance = env.slack.get_slack(peers, sequencer, own_index)
+        + VERIFIER_DISTANCE_MARGIN
+        + 4 * env.get_congestion().saturating_sub(IDLE_BACKLOG / 4);
     (select_lowest(arrivals, weak_quorum)? <= get_distance(own_index) + tolerance)
         .then_some(VerificationRole::Dependent)
 }

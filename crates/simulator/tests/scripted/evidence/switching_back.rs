@@ -316,6 +316,8 @@ fn slow_validators_do_not_replace_each_other_if_all_fast_ones_have_convictions()
                     !it.read_status(0).peers[fast].is_flagged
                 })?;
                 wait_for_seal(script)?;
+                // The invariants assume that faulty validators sign every vote, and hold for at most f.
+                script.mark_honest(fast);
             }
             set_fsync_delay(script, &[0, 1], Duration::from_millis(100))?;
             script.set_request_rate(5.0);
