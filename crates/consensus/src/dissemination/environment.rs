@@ -16,7 +16,7 @@ use kiravale_types::{
 use crate::dissemination::fetcher::Fetcher;
 use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::dissemination::peers::{Peers, Timing};
-use crate::policy::FETCH_DELAY;
+use crate::policy::{FETCH_DELAY, PROCESSING_MARGIN};
 use crate::reindexing::Reindexing;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 
@@ -109,6 +109,13 @@ impl Environment {
     /// Returns by how much saturated processors have lengthened the pacing interval.
     pub fn get_congestion(&self) -> Duration {
         self.timing.pacing_interval.saturating_sub(self.config.get_min_pacing_interval())
+    }
+
+    /// Returns what verification, pacing and queues add to an exchange of one round trip. It grows with
+    /// the pacing interval, and so with congestion and with the validator count.
+    pub fn get_processing_margin(&self) -> Duration {
+        let min_interval = self.config.parameters.min_pacing_interval;
+        PROCESSING_MARGIN + 3 * self.timing.pacing_interval.saturating_sub(min_interval)
     }
 
     /// Returns whether the link to `peer` has closed, which makes it silent with no timeout.

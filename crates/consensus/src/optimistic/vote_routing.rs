@@ -13,7 +13,7 @@ use kiravale_types::{
 use super::vote_planner::VotePlanner;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{PROCESSING_MARGIN, UNANIMITY_MARGIN, VOTE_BROADCAST_DURATION};
+use crate::policy::{UNANIMITY_MARGIN, VOTE_BROADCAST_DURATION};
 use crate::{FetchItem, Message, Recipient, VotePlan};
 
 #[derive(Default)]
@@ -63,9 +63,8 @@ impl VoteRouting {
             waiting_validators: owners.chain([sequencer]).collect(),
             commit_voters: plan.commit_voters,
             members: committee.iter_validators().filter(is_member).collect(),
-            deadline: predict_unanimous_round_trip(env, sequencer).map(|round_trip| {
-                env.get_time() + round_trip + PROCESSING_MARGIN + 3 * env.get_congestion()
-            }),
+            deadline: predict_unanimous_round_trip(env, sequencer)
+                .map(|round_trip| env.get_time() + round_trip + env.get_processing_margin()),
             sent_votes: Vec::new(),
         };
         self.routes.insert(block.header.height, route);

@@ -24,9 +24,7 @@ pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
 use self::verification::{VerificationRole, is_designated_verifier, is_saturated};
 use crate::dissemination::Environment;
-use crate::policy::{
-    AVAILABLE_ONLY_DURATION, PROCESSING_MARGIN, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP,
-};
+use crate::policy::{AVAILABLE_ONLY_DURATION, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP};
 use crate::recent_cache::RecentCache;
 use crate::{Config, FetchItem, Recipient, Record};
 
@@ -273,12 +271,7 @@ impl Lanes {
         let is_new = self.committed_cut.is_below(&id)
             && self.lanes.get_mut(id.owner.as_usize()).is_some_and(|lane| lane.store(env, batch));
         if is_new {
-            let delay = env.timing.quorum_round_trip
-                + PROCESSING_MARGIN
-                + 3 * env
-                    .timing
-                    .pacing_interval
-                    .saturating_sub(env.config.parameters.min_pacing_interval);
+            let delay = env.timing.quorum_round_trip + env.get_processing_margin();
             self.arrivals.push_back((env.get_time() + delay, id));
             self.announcer.add_receipt(id);
         }
