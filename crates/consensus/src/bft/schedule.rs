@@ -132,3 +132,38 @@ impl LeaderSchedule {
         *leaders[(term % leaders.len() as u64) as usize]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kiravale_types::fixtures::TestConsortium;
+
+    use super::*;
+    use crate::{Config, Parameters};
+
+    /// Validator 3 is down, 2 has just failed a term, and the others are distant.
+    #[test]
+    fn leader_in_backoff_is_preferred_to_one_that_is_down() {
+        let consortium = TestConsortium::new(4, 0);
+        let config = Config {
+            parameters: Parameters::default(),
+            start_nonce: [1; 16],
+            own_index: ValidatorIndex(0),
+            key: consortium.validator_keys[0].clone().into(),
+            committee: consortium.committee.clone(),
+            lane_quota_bytes: 0,
+        };
+        let mut peers = Peers::new(&config, Duration::ZERO);
+        for now in [Duration::ZERO, Duration::from_secs(3)] {
+            [1, 2].into_iter().for_each(|peer| peers.set_heard(ValidatorIndex(peer), now));
+            peers.refresh_liveness(Duration::ZERO, now);
+        }
+        let mut state = ChainState::new_genesis(&config.committee);
+        state.validators[..2].iter_mut().for_each(|record| record.is_distant = true);
+        state.validators[2].leader_backoff.raise(state.header.timestamp);
+        let schedule = LeaderSchedule::new(&config.committee, Epoch(0), TermLength::DEFAULT);
+        assert_eq!(schedule.get_leader(&state, View(1)), ValidatorIndex(3));
+        assert_eq!(schedule.find_live_leader(&peers, &state, View(1)), ValidatorIndex(2));
+    }
+}

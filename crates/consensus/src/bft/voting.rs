@@ -91,10 +91,12 @@ impl Bft {
         let is_data_late = env.is_due(started_at + self.timeouts.get_data_timeout(env));
         // The sequencer may have hidden its blocks from some validators, which fetch them before they
         // propose. A proposal that arrives after some have voted would split the vote. The wait counts
-        // from the abort, so that all stop at the same time.
+        // from the abort, so that all stop at the same time. A late proposer then waits for their votes.
+        let starved_timeout = self.timeouts.get_data_timeout(env)
+            + env.timing.common_round_trip * u32::from(is_proposer_late);
         let is_awaiting_starved = self.handover.is_some()
             && self.current.view == View(1)
-            && !env.is_due(self.current.leading_since + self.timeouts.get_data_timeout(env));
+            && !env.is_due(self.current.leading_since + starved_timeout);
         // A quorum of honest validators proposes, and the slowest may have the lowest output.
         let is_collected = is_complete
             || is_data_late

@@ -87,6 +87,47 @@ fn voters_commit_if_the_sequencer_withholds_the_certificate() {
     );
 }
 
+/// The two that the collector serves are no quorum, and the other two have committed.
+#[test]
+fn voters_fetch_the_head_if_their_collector_withholds_the_certificate() {
+    run_optimistic(|script| {
+        script.run_for_ms(2000)?;
+        let nodes @ [owner, ..] = script.assign_roles();
+        script.drop_packets(|it| matches!(it.get_message(), Some(Message::Certificate(_))));
+        let key = script.submit_new_request(owner).get_key();
+        script.run_for_ms(350)?;
+        assert!(nodes.iter().all(|&node| script.find_position(node, &key).is_some()));
+        Ok(())
+    });
+}
+
+/// One validator is too near for a broadcast of all votes, and its accept vote takes 40 ms.
+#[test]
+fn site_with_a_quorum_commits_before_the_last_accept_vote_with_a_linear_number_of_votes() {
+    run_with_settings(
+        10,
+        |settings| settings.max_link_delay = Duration::ZERO,
+        |script| {
+            script.wait_for_optimistic_mode()?;
+            let (nodes, sequencer) = (script.list_nodes(), script.get_sequencer(0).unwrap());
+            let faults =
+                LinkFaults { added_delay: Duration::from_millis(20), ..LinkFaults::default() };
+            script.set_link_faults(&nodes, &[(sequencer + 1) % 10], faults);
+            script.set_link_faults(&[(sequencer + 1) % 10], &nodes, faults);
+            script.run_for_ms(15_000)?;
+            let vote_count =
+                count_packets(script, |it| matches!(it.get_message(), Some(Message::Vote(_))));
+            script.submit_new_request(sequencer);
+            script.run_for_ms(300)?;
+            let rule_counts =
+                ["commit_quorum", "commit_unanimous"].map(|it| script.count_branch(it));
+            assert_eq!(rule_counts, [1, 0]);
+            assert!(vote_count.get() <= 9 + 8, "vote_count is {}", vote_count.get());
+            Ok(())
+        },
+    );
+}
+
 /// Three of seven validators share the sequencer's site.
 #[test]
 fn distant_validators_rely_on_the_votes_of_those_near_the_sequencer() {
