@@ -137,6 +137,7 @@ impl LeaderSchedule {
 mod tests {
     use std::time::Duration;
 
+    use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
 
     use super::*;
@@ -161,7 +162,8 @@ mod tests {
         }
         let mut state = ChainState::new_genesis(&config.committee);
         state.validators[..2].iter_mut().for_each(|record| record.is_distant = true);
-        state.validators[2].leader_backoff.raise(state.header.timestamp);
+        let (level, raised_at) = (1_u8, state.header.timestamp);
+        state.validators[2].leader_backoff = decode(&encode(&(level, raised_at))).unwrap();
         let schedule = LeaderSchedule::new(&config.committee, Epoch(0), TermLength::DEFAULT);
         assert_eq!(schedule.get_leader(&state, View(1)), ValidatorIndex(3));
         assert_eq!(schedule.find_live_leader(&peers, &state, View(1)), ValidatorIndex(2));
