@@ -16,12 +16,15 @@ use crate::dissemination::peers::select_lowest;
 use crate::policy::{UNANIMITY_MARGIN, VOTE_BROADCAST_DURATION};
 use crate::{FetchItem, Message, Recipient, VotePlan};
 
+/// The sync of an own vote can end after its block has committed, and that vote needs no broadcast.
+const COMMITTED_ROUTE_COUNT: u64 = 16;
+
 #[derive(Default)]
 pub(super) struct VoteRouting {
     planner: VotePlanner,
     /// The last plan of the sequencer, which precedes its proposal on the link.
     pub next_plan: Option<Arc<VotePlan>>,
-    /// The uncommitted blocks that have a plan.
+    /// The recent blocks that have a plan.
     routes: BTreeMap<Height, VoteRoute>,
     /// When this validator last cast an accept vote.
     accepted_at: Duration,
@@ -123,9 +126,10 @@ impl VoteRouting {
         })
     }
 
-    /// Forgets the blocks up to and including `committed_height`.
+    /// Forgets the blocks that are more than [`COMMITTED_ROUTE_COUNT`] below `committed_height`.
     pub fn prune_routes(&mut self, committed_height: Height) {
-        self.routes.extract_if(..=committed_height, |_, _| true).for_each(drop);
+        let end = Height(committed_height.0.saturating_sub(COMMITTED_ROUTE_COUNT));
+        self.routes.extract_if(..end, |_, _| true).for_each(drop);
     }
 
     /// If a block above `certified_height` is late, broadcasts the votes so far, and asks for all votes.
@@ -139,7 +143,7 @@ impl VoteRouting {
         for collector in collectors.unwrap_or_default().iter() {
             env.send(Recipient::One(collector), Message::Fetch(vec![FetchItem::Head(height)]));
         }
-        for route in self.routes.values_mut() {
+        for (_, route) in self.routes.range_mut(certified_height.next()..) {
             route.deadline = None;
             route.sent_votes.drain(..).for_each(|it| env.send(Recipient::All, Message::Vote(it)));
         }
