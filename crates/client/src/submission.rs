@@ -32,6 +32,8 @@ use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
 pub(crate) const SET_PROBE_INTERVAL: Duration = Duration::from_secs(3);
 /// While validators of the known set report a missing quorum, the interval doubles to this many ticks.
 const OUTAGE_PROBE_TICK_COUNT: usize = 8;
+/// The most replies between two polls of the submitter.
+const MAX_REPLY_BURST_COUNT: usize = 64;
 
 /// One submission.
 pub(crate) struct Job {
@@ -189,7 +191,7 @@ impl SubmissionTask {
                 () = &mut timer, if is_timer_set => is_timer_set = false,
                 _ = probe_timer.tick(), if has_requests => set_probes.extend(self.build_set_probe()),
                 Some(()) = set_probes.next() => {}
-                event = poll_fn(|context| self.poll_event(context)) => self.handle_event(event),
+                () = poll_fn(|context| self.poll_events(context)) => {}
                 job = jobs.recv(), if is_client_alive && batch_deadline.is_none() => match job {
                     Some(job) => {
                         has_new_jobs = true;
@@ -248,6 +250,28 @@ impl SubmissionTask {
         if !job.is_withdrawn() {
             self.submitter.push_request(job);
         }
+    }
+
+    /// Handles the next event, and after a plain certificate also those that are ready. The certificates
+    /// of a block arrive together, and so share one poll of the submitter.
+    fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        for index in 0..MAX_REPLY_BURST_COUNT {
+            let Poll::Ready(event) = self.poll_event(context) else {
+                return if index == 0 { Poll::Pending } else { Poll::Ready(()) };
+            };
+            let is_certificate = matches!(&event, Event::Reply(_, Ok(it)) if it.is_committed() && !it.has_set_changes);
+            let pending_count = self.submitter.iter_requests().len();
+            self.handle_event(event);
+            // Any other event may have caused an action, or changed the indexes of the streams.
+            let set_number = self.reader.pool.identity.consortium.get_set_number();
+            if !is_certificate
+                || self.submitter.iter_requests().len() + 1 != pending_count
+                || set_number != self.committee.get_number()
+            {
+                break;
+            }
+        }
+        Poll::Ready(())
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {

@@ -153,6 +153,11 @@ impl SubmitReply {
         self.outcome.is_some()
     }
 
+    /// Returns whether the validator calls the request committed, which is not verified yet.
+    pub fn is_committed(&self) -> bool {
+        matches!(self.outcome, Some(Outcome::Committed(_)))
+    }
+
     /// Returns the certificate of `submitted`, which is `None` if the bytes sent were malformed.
     /// The certified content decides between a retry and a conflict, not the validator's label.
     pub fn verify_outcome(self, submitted: Option<&Request>) -> Result<CommitCertificate, Error> {
