@@ -19,6 +19,10 @@ pub(super) struct PendingQueue<T> {
     requests: BTreeMap<u64, Pending<T>>,
     index: StateIndex,
     last_sequence: u64,
+    /// No later request has a holder, so a search for holders skips the backlog.
+    last_sent_sequence: u64,
+    /// No pending request expires earlier.
+    min_expires_at: Timestamp,
 }
 
 /// The validator that a request waits for. A refusal that is no failure does not change it.
@@ -87,7 +91,13 @@ pub(super) fn build_tag(sequence: u64, attempt: u16) -> u64 {
 
 impl<T: PendingRequest> PendingQueue<T> {
     pub fn new() -> Self {
-        Self { requests: BTreeMap::new(), index: StateIndex::default(), last_sequence: 0 }
+        Self {
+            requests: BTreeMap::new(),
+            index: StateIndex::default(),
+            last_sequence: 0,
+            last_sent_sequence: 0,
+            min_expires_at: Timestamp(u64::MAX),
+        }
     }
 
     pub fn iter_requests(&self) -> impl ExactSizeIterator<Item = &T> {
@@ -96,6 +106,7 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     pub fn push_request(&mut self, request: T) {
         self.last_sequence += 1;
+        self.min_expires_at = self.min_expires_at.min(request.get_expires_at());
         let pending = Pending {
             request,
             state: State::Withdrawn,
@@ -160,7 +171,8 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     /// Iterates over the requests that wait for a validator, in the order of submission.
     pub fn iter_held(&self) -> impl Iterator<Item = (u64, Holder)> {
-        self.requests.iter().filter_map(|(&sequence, pending)| Some((sequence, pending.holder?)))
+        let sent = self.requests.range(..=self.last_sent_sequence);
+        sent.filter_map(|(&sequence, pending)| Some((sequence, pending.holder?)))
     }
 
     /// Returns the sequence number and the size of the next request to upload to `validator`. One
@@ -191,6 +203,7 @@ impl<T: PendingRequest> PendingQueue<T> {
         self.set_state(sequence, State::Sent { validator, is_lookup });
         self.requeue_successors(sequence);
         let pending = self.requests.get_mut(&sequence).expect("the request is pending");
+        self.last_sent_sequence = self.last_sent_sequence.max(sequence);
         pending.holder.take_if(|holder| holder.validator != validator);
         pending.holder.get_or_insert(Holder { validator, since: now });
         pending.attempt = pending.attempt.wrapping_add(1).max(1);
@@ -312,6 +325,11 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     /// Marks every request that is expired at `now`.
     pub fn mark_all_expired(&mut self, now: Timestamp) {
+        if now <= self.min_expires_at {
+            return;
+        }
+        let expiry_times = self.iter_requests().map(T::get_expires_at);
+        self.min_expires_at = expiry_times.min().unwrap_or(Timestamp(u64::MAX));
         let expired = self.requests.iter().filter(|(_, pending)| {
             !matches!(pending.state, State::Expired | State::Withdrawn)
                 && pending.request.get_expires_at() < now
