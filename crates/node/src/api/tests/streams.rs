@@ -3,10 +3,11 @@
 use futures::future::{join_all, try_join_all};
 use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Submission, Writers};
 use kiravale_types::encoding::{format_json, parse_strict_json};
+use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::stream::{StreamCondition, StreamProof};
-use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, RequestId};
+use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, RequestId, ValidatorIndex};
 
-use super::cluster::{Cluster, build_config, wait_for};
+use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use super::receipts::create_auditor;
 use crate::api::FalseHistorySettings;
 
@@ -336,4 +337,28 @@ async fn a_second_pipeline_behind_a_pending_one_never_applies_to_the_version_of_
     let records = [5, 0, 1].map(|version| build_record(&[("title", version)]));
     let outcomes = submit_all(&cluster.create_client(0), &records).await;
     assert!(matches!(outcomes[2], Err(Error::PredecessorFailed)), "{outcomes:?}");
+}
+
+/// K597: a request of 16 KiB or more is looked up before it is resent.
+#[tokio::test]
+async fn failover_finds_the_record_and_the_rejection_of_large_updates() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    let updates = [StreamUpdate::new("title").with_expected_version(0)];
+    let requests = [1, 2].map(|number| {
+        cluster.fixture.sign_updates(
+            0,
+            &TestConsortium::build_content(number, &[1; 20_000]),
+            &updates,
+        )
+    });
+    cluster.validators[0].update_status(|status| status.free_window_bytes = 0);
+    let [record, rejection] = requests.clone().map(|request| client.submit_signed(request));
+    wait_until(|| cluster.validators[0].api.get_admission_statistics().queued_bytes > 40_000).await;
+    let other = client.select_validator(ValidatorIndex(1));
+    let expected_record = other.submit_signed(&requests[0]).await.unwrap();
+    let expected_rejection = get_rejection(other.submit_signed(&requests[1]).await);
+    cluster.crash_validator(0).await;
+    assert_eq!(wait_for(record).await.unwrap().entry, expected_record.entry);
+    assert_eq!(get_rejection(wait_for(rejection).await).entry, expected_rejection.entry);
 }
