@@ -63,3 +63,4 @@ thread. The next step would be to start them when a batch arrives. `peak_streams
 The plan made the last approval a version of the stream. A governance entry has no outcome, so proofs, imports and the linked history would each
 have needed a second kind of version. The approval instead stores a grant in the registry, and an ordinary record of a new writer makes the version.
 Until then the stream shows its old writers, who can no longer update it.
+The expected version is optional, because a proposal is public: the overruled writer could defeat a required one by appending a record.

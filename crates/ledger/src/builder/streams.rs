@@ -56,7 +56,9 @@ impl<'a> StreamEvaluator<'a> {
             let id = update.compute_stream_id(self.committee.get_ledger_id());
             let state = self.find_state(&id, index)?;
             let result = match registry.get_stream_grant(&id) {
-                Some(grant) => grant.check_conditions(&update, writer, state.as_ref()),
+                Some(&(grant, approval_position)) => {
+                    grant.check_conditions(approval_position, &update, writer, state.as_ref())
+                }
                 None => update.check_conditions(writer, state.as_ref()),
             };
             match result {

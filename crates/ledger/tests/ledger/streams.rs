@@ -287,9 +287,23 @@ fn each_lane_wins_half_of_its_races_against_any_other() {
 
 #[test]
 fn a_quorum_reassigns_a_stream_once() {
+    for expected_version in [None, Some(StreamVersion(1))] {
+        assert_eq!(
+            attempt_updates_after_grant(expected_version),
+            [false, false, false, true, false, true]
+        );
+    }
+    assert_eq!(
+        attempt_updates_after_grant(Some(StreamVersion(2))),
+        [true, false, false, false, true, false]
+    );
+}
+
+/// Returns which updates are recorded. The old writer makes version 1 while the proposal is open.
+fn attempt_updates_after_grant(expected_version: Option<StreamVersion>) -> Vec<bool> {
     let writers = Writers::from_names(["member-1"]);
     let grant = StreamGrant {
-        expected_version: StreamVersion(1),
+        expected_version,
         writers: writers.resolve_names(&CONSORTIUM.committee).unwrap(),
     };
     let action =
@@ -316,6 +330,5 @@ fn a_quorum_reassigns_a_stream_once() {
     let requests =
         (3..).zip(attempts).map(|(number, (client, it))| sign_updates(client, number, it));
     let block = commit_requests(&mut test, &Vec::from_iter(requests));
-    let results = Vec::from_iter(block.entries.iter().map(|it| it.get_rejection().is_none()));
-    assert_eq!(results, [false, false, false, true, false, true]);
+    Vec::from_iter(block.entries.iter().map(|it| it.get_rejection().is_none()))
 }

@@ -38,7 +38,7 @@ pub struct Registry {
     pub(super) damage_summaries: BTreeMap<String, DamageSummary>,
     pub(super) protocol: ProtocolState,
     /// The last one of each stream.
-    pub(super) stream_grants: Arc<BTreeMap<StreamId, StreamGrant>>,
+    pub(super) stream_grants: Arc<BTreeMap<StreamId, (StreamGrant, Position)>>,
     pub(super) quotas: QuotaSettings,
     pub(super) encryption_keys: EncryptionKeys,
     pub(super) client_labels: Arc<BTreeMap<PublicKey, String>>,
@@ -216,8 +216,8 @@ impl Registry {
         Ok(registry)
     }
 
-    /// Returns the last reassignment of the stream `id` that a quorum has approved.
-    pub fn get_stream_grant(&self, id: &StreamId) -> Option<&StreamGrant> {
+    /// Returns the last reassignment of the stream `id`, and the position of its last approval.
+    pub fn get_stream_grant(&self, id: &StreamId) -> Option<&(StreamGrant, Position)> {
         self.stream_grants.get(id)
     }
 

@@ -371,7 +371,8 @@ impl Registry {
                 Arc::make_mut(&mut self.client_labels).insert(public_key, label);
             }
             Action::ReassignStream { stream_id, grant } => {
-                Arc::make_mut(&mut self.stream_grants).insert(stream_id, grant);
+                Arc::make_mut(&mut self.stream_grants)
+                    .insert(stream_id, (grant, location.position));
             }
             Action::RevokeClient { public_key, .. } => self.revoke_key(&public_key),
             Action::ReplaceGovernanceKey { member, key } => {

@@ -4,14 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::{AppliedUpdate, EnvelopeUpdate, StreamCondition, StreamState, WriterSet};
-use crate::{MemberId, StreamVersion};
+use crate::{MemberId, Position, StreamVersion};
 
-/// While the stream has `expected_version`, its only valid update is one that sets `writers`. So the
+/// After the last approval, the next record of an existing stream must set `writers`. So the
 /// reassignment is a version with an ordinary record, which every proof of the stream shows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct StreamGrant {
-    /// At any other version, and for a new stream, the grant has no effect.
-    pub expected_version: StreamVersion,
+    /// If present, the grant has no effect on a stream with another version at the last approval.
+    pub expected_version: Option<StreamVersion>,
     /// One of these makes the update. Any member makes one that sets [`WriterSet::Nobody`].
     pub writers: WriterSet,
 }
@@ -20,11 +20,16 @@ impl StreamGrant {
     /// Like [`EnvelopeUpdate::check_conditions`], for a stream with this grant.
     pub fn check_conditions(
         &self,
+        approval_position: Position,
         update: &EnvelopeUpdate,
         writer: MemberId,
         state: Option<&StreamState>,
     ) -> Result<AppliedUpdate, StreamCondition> {
-        let Some(state) = state.filter(|state| state.version == self.expected_version) else {
+        let is_affected = |state: &&StreamState| {
+            state.last_position < approval_position
+                && self.expected_version.is_none_or(|version| version == state.version)
+        };
+        let Some(state) = state.filter(is_affected) else {
             return update.check_conditions(writer, state);
         };
         let is_granted = update.next_writers == Some(self.writers)

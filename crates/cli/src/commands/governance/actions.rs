@@ -7,8 +7,11 @@ use kiravale_client::Signer;
 use kiravale_keys::{KeySource, PrivateKey};
 use kiravale_types::governance::{GovernanceAction, KeyHolder, ProvenKey, ValidatorKeys};
 use kiravale_types::quota::Quota;
+use kiravale_types::stream::{StreamGrant, StreamId, Writers};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Addresses, Digest, PublicKey, Signature, VrfPublicKey};
+use kiravale_types::{
+    Addresses, Committee, Digest, PublicKey, Signature, StreamVersion, VrfPublicKey,
+};
 
 use crate::descriptor::{Descriptor, MemberDescriptor};
 use crate::encryption::read_encryption_key;
@@ -103,6 +106,17 @@ pub enum QuorumAction {
     SuspendAuditor { auditor: String },
     /// End an auditor's suspension
     ReinstateAuditor { auditor: String },
+    /// Give a stream to other writers, one of which then records that
+    ReassignStream {
+        /// What `kiravale stream` prints as stream_id
+        stream_id: StreamId,
+        /// Have no effect unless the stream has this version at the last approval
+        #[arg(long, value_name = "N")]
+        expected_version: Option<std::num::NonZeroU64>,
+        /// Up to 16 members separated by commas, `anyone` or `nobody`
+        #[arg(long, value_name = "MEMBERS")]
+        writers: Writers,
+    },
     /// Limit the bytes that each member, or one, may record
     SetQuota {
         /// The member [default: each that has no quota of its own]
@@ -218,7 +232,7 @@ impl MemberAction {
 }
 
 impl QuorumAction {
-    pub fn build_action(self) -> Result<GovernanceAction> {
+    pub fn build_action(self, committee: &Committee) -> Result<GovernanceAction> {
         use GovernanceAction as Action;
         Ok(match self {
             Self::AddValidator { descriptor, proof } => {
@@ -231,6 +245,14 @@ impl QuorumAction {
                 Action::RotateValidatorKey { member, keys: ValidatorKeys { public_key, vrf_key } }
             }
             Self::AddAuditor { descriptor } => parse_text_file(&descriptor, parse_auditor)?,
+            Self::ReassignStream { stream_id, expected_version, writers } => {
+                let expected_version = expected_version.map(|it| StreamVersion(it.get()));
+                let writers = writers.resolve_names(committee)?;
+                Action::ReassignStream {
+                    stream_id,
+                    grant: StreamGrant { expected_version, writers },
+                }
+            }
             Self::RemoveAuditor { auditor } => Action::RemoveAuditor { auditor },
             Self::SuspendAuditor { auditor } => Action::SuspendAuditor { auditor },
             Self::ReinstateAuditor { auditor } => Action::ReinstateAuditor { auditor },

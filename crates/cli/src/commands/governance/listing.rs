@@ -112,7 +112,9 @@ fn collect_fields(object: &serde_json::Value, fields: &mut Vec<(String, String)>
     for (name, value) in object.as_object().into_iter().flatten() {
         match value.as_str() {
             Some(text) => fields.push((name.clone(), text.to_owned())),
-            None if value.is_number() => fields.push((name.clone(), value.to_string())),
+            None if value.is_number() || value.is_array() => {
+                fields.push((name.clone(), value.to_string()))
+            }
             None => collect_fields(value, fields),
         }
     }

@@ -96,14 +96,14 @@ pub struct ProofArguments {
 impl SigningCommand {
     fn build_entry(
         self,
-        ledger_id: &Digest,
+        committee: &kiravale_types::Committee,
         get_signer: impl Fn() -> Result<String>,
     ) -> Result<GovernanceEntry> {
         Ok(match self {
-            Self::Propose(action) => GovernanceEntry::Propose(action.build_action()?),
-            Self::Member(action) => {
-                GovernanceEntry::Propose(action.build_action(ledger_id, get_signer)?)
-            }
+            Self::Propose(action) => GovernanceEntry::Propose(action.build_action(committee)?),
+            Self::Member(action) => GovernanceEntry::Propose(
+                action.build_action(committee.get_ledger_id(), get_signer)?,
+            ),
             Self::Approve { id } => GovernanceEntry::Approve(id),
             Self::Withdraw { id } => GovernanceEntry::Withdraw(id),
         })
@@ -154,7 +154,7 @@ async fn sign_and_submit(
     check_governance_key(consortium, &connection.public_key)?;
     let signer = retry_read(connection, || client.find_member(connection.public_key)).await?;
     let signer = signer.context("--key is not the governance key of a member")?;
-    let entry = command.build_entry(consortium.get_ledger_id(), || Ok(signer.clone()))?;
+    let entry = command.build_entry(&consortium.get_committee(), || Ok(signer.clone()))?;
     let action = submission::find_action(connection, &entry).await?;
     if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry
         && action.is_none()

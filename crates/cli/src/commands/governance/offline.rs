@@ -19,13 +19,13 @@ const CANCELLATION_EXTENSION: &str = "cancellation";
 
 pub(super) fn write_signed_entry(arguments: Arguments, path: &Path) -> Result<()> {
     let (consortium, key) = arguments.connection.credentials.read_credentials()?;
-    let (ledger_id, public_key) = (consortium.get_ledger_id(), key.get_public_key());
+    let public_key = key.get_public_key();
     super::check_governance_key(&consortium, &public_key)?;
     let entry = match arguments.command {
         Command::List { .. } | Command::Submit { .. } => {
             bail!("--signed-output needs a subcommand that signs an entry")
         }
-        Command::Sign(command) => command.build_entry(ledger_id, || {
+        Command::Sign(command) => command.build_entry(&consortium.get_committee(), || {
             let member = consortium.find_member(&public_key);
             member.context("--key is not in the genesis file; name its member with --member")
         })?,
