@@ -571,3 +571,42 @@ fn activity_of_another_session_replaces_keepalives_only_while_nothing_is_outstan
         assert!(!(0..100).all(|_| run_tick(session)), "a missing chunk outlasts 5 s");
     }
 }
+
+#[test]
+fn chunk_record_has_one_encoding_with_and_without_a_copy() {
+    let bytes = ChunkParts(["first", "", "second"].map(Bytes::from).into_iter().collect());
+    let record = Record::Chunk { sequence: 7, bytes };
+    let encoded = Bytes::from(record.encode());
+    assert_eq!(record.encode_parts().concat(), encoded);
+    let expected = Record::Chunk { sequence: 7, bytes: "firstsecond".into() };
+    assert_eq!(Record::decode(&encoded).unwrap(), expected);
+    assert!((0..encoded.len()).all(|length| Record::decode(&encoded.slice(..length)).is_err()));
+    assert!(Record::decode(&[&encoded[..], &[0]].concat().into()).is_err());
+}
+
+#[test]
+fn raised_mtu_is_probed_without_a_fallback() {
+    let mut pair = Pair::start(OPTIONS, 9000);
+    pair.send_chunks(40);
+    pair.sender.set_mtu(65_536);
+    pair.send_chunks(4);
+    pair.assert_delivered();
+    let packets = pair.create_packets(pair.sender.get_max_chunk_bytes());
+    assert_eq!((packets[0].1.len(), pair.tcp_chunk_count), (8928, 0));
+}
+
+#[test]
+fn parity_restores_chunks_again_after_megabytes_over_tcp() {
+    let mut pair = Pair::start_on_datagrams();
+    pair.send_chunks(10);
+    pair.loss_probability = 1.0;
+    pair.send_chunks(1000);
+    pair.loss_probability = 0.0;
+    pair.run_ticks(650);
+    pair.send_chunks(10);
+    pair.tcp_chunk_count = 0;
+    let packets = pair.create_packets(5000).split_off(1);
+    pair.deliver_packets(packets);
+    pair.assert_delivered();
+    assert_eq!(pair.tcp_chunk_count, 0);
+}

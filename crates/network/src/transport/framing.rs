@@ -201,6 +201,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_a_frame_that_fills_much_of_its_chunk_shares_it() {
+        let parts = [&encode_length(100)[..], &[1; 100], &encode_length(1), &[2]].concat();
+        let (chunk, mut frames) = (Bytes::from(parts), Vec::new());
+        FrameDecoder::new(100).decode_chunk(&chunk, &mut frames).unwrap();
+        assert_eq!(frames, [&[1; 100][..], &[2]]);
+        assert!(
+            frames.iter().map(|it| chunk.as_ptr_range().contains(&it.as_ptr())).eq([true, false])
+        );
+        assert!(FrameDecoder::new(99).decode_chunk(&chunk, &mut frames).is_err());
+    }
+
+    #[test]
     fn decodes_the_same_frames_at_every_chunk_size() {
         let expected: [&[u8]; 4] = [b"first", b"", &[7; 16], b""];
         let mut input = Vec::new();

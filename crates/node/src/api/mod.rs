@@ -207,6 +207,11 @@ impl Api {
         let _ = self.0.catch_up_server.set(server);
     }
 
+    /// Returns a receiver that changes after each append to the ledger.
+    pub fn subscribe_to_head(&self) -> watch::Receiver<()> {
+        self.0.head_changes.subscribe()
+    }
+
     /// Makes the clients resend every pending request, after the core that held them was dropped.
     /// Subscriptions end too, unless the new status serves reads.
     pub fn refuse_pending_requests(&self) {

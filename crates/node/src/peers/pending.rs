@@ -9,18 +9,22 @@ use kiravale_ledger::LedgerReader;
 use kiravale_network::{PendingValidator, Transport};
 use kiravale_types::governance::{GovernanceAction, MemberStatus, Registry};
 use kiravale_types::{SecretKey, Timestamp};
-use tokio::time::sleep;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::common::membership::MembershipReceiver;
 use crate::storage::data_directory::read_next_key;
 
 /// Approvals and a seal follow a proposal, and take several times as long.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The interval while no key is pending and no append is reported, as during a download.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Follows the registry of `ledger`, and the next key in `data_directory`. It never returns.
 pub(crate) async fn track_pending_validators(
     transport: Transport,
     ledger: LedgerReader,
+    mut head_changes: watch::Receiver<()>,
     membership: MembershipReceiver,
     data_directory: PathBuf,
 ) {
@@ -34,12 +38,16 @@ pub(crate) async fn track_pending_validators(
         let next_key =
             (!validators.is_empty()).then(|| read_next_key(&data_directory).ok()?).flatten();
         let current = Some((validators.clone(), next_key.as_ref().map(SecretKey::get_public_key)));
+        let is_idle = current == applied && validators.is_empty();
         // The ledger and the key files enter a set before the transport, which must keep the links.
         if current != applied && ledger.get_committee().get_number() == set_number {
             applied = current;
             transport.update_pending_validators(validators, next_key);
         }
         sleep(CHECK_INTERVAL).await;
+        if is_idle {
+            let _ = timeout(IDLE_CHECK_INTERVAL, head_changes.changed()).await;
+        }
     }
 }
 
@@ -140,8 +148,14 @@ mod tests {
         );
         for (membership, expects_links) in [(old, true), (new, false)] {
             let path = directory.path().to_owned();
-            track_pending_validators(transport.clone(), ledger.get_reader(), membership, path)
-                .now_or_never();
+            track_pending_validators(
+                transport.clone(),
+                ledger.get_reader(),
+                watch::channel(()).1,
+                membership,
+                path,
+            )
+            .now_or_never();
             assert_eq!(transport.count_missing_connections() > current_count, expects_links);
         }
     }

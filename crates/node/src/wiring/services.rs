@@ -138,6 +138,7 @@ impl Services {
         catch_up_runtime.spawn(track_pending_validators(
             transport.clone(),
             reader,
+            api.subscribe_to_head(),
             membership.subscribe(),
             directory.path.clone(),
         ));
