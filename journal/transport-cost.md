@@ -71,3 +71,17 @@ Eight validators, a round trip of 260 ms, 40 s, all four variants at the same ti
 
 None of 336,000 frames needed a retransmission. A lost vote waits for the next one, and a lost shard for nothing. So loss is not what keeps the main job's p99 above its target,
 and we changed no parity rule for it. The emulator loses nothing inside a site, where the clients are; a client of another site's validator has the last row.
+
+## 100 idle validators
+
+Each heartbeat wakes its sender for the emulator's timer, and then its recipient, at about 95 µs each. We aligned quiet heartbeats to the wall clock, so that those of a site arrive
+together. Each row is two phases of one run on ten shared cores. The last two also lack a poll for pending keys every 50 ms, whose removal was kept.
+
+| Heartbeats | Wake-ups/s | `transport`, cores | All threads | Pacing interval, ms |
+|---|---|---|---|---|
+| **Unaligned** | 290 | 2.2 | 5.2, 4.4 | 65 |
+| All at the full second | 144 | 1.3 | 3.7, 3.5 | 99 |
+| In five groups (`aligned-heartbeats.patch`) | 232 | 1.6 | 3.7, 4.0 | 73, 78 |
+
+The bursts count as a queue and lengthen the pacing interval, which would cost latency, so neither was kept. At 10 tx/s the first two rows saturated those cores, at a machine
+load of over 400, and failed the check with commit gaps of 8.5 and 15.6 s. The threads `api` and `catch-up` take another 1.5 cores when idle. We suspect the cross-checks, but did not trace that.
