@@ -171,6 +171,21 @@ fn first_measurement_is_accurate_and_probing_keeps_the_queue_short() {
 }
 
 #[test]
+fn later_intervals_of_an_overload_correct_its_first_measurement_which_then_lasts() {
+    let mut estimator = RateEstimator::new(100.0);
+    let mut run_interval = |delay_ms, loss_fraction| {
+        let signal = Some(build_signal(delay_ms, loss_fraction));
+        let duration = Duration::from_secs_f64(INTERVAL_S);
+        estimator.update_rate(signal, duration, Duration::ZERO, |fraction| 90.0 * fraction);
+        estimator.get_rate().round()
+    };
+    let signals = [(10, 0.0), (20, 0.0), (45, 0.0), (95, 0.0), (100, 0.3)];
+    let rates = signals.map(|(delay_ms, loss_fraction)| run_interval(delay_ms, loss_fraction));
+    assert_eq!(rates, [100.0, 100.0, 77.0, 66.0, 60.0]);
+    assert!((0..70).all(|_| run_interval(0, 0.0) <= 66.0));
+}
+
+#[test]
 fn estimate_returns_to_the_configured_rate_within_30_s() {
     let mut model = Model::new(1, 0.06, 1.0);
     assert!(model.run_intervals(50).min_estimate < 0.1 * CONFIGURED_RATE);
