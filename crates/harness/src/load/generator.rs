@@ -22,8 +22,9 @@ use crate::workload::Workload;
 /// The load of one thread, which leaves it about half idle.
 const REQUESTS_PER_S_PER_THREAD: f64 = 5000.0;
 const CLIENTS_PER_THREAD: usize = 1000;
-/// An expired request costs f + 1 queries, and a client's first one as many connections (R3).
-const MIN_THREAD_COUNT_WITH_DEADLINE: usize = 4;
+/// One thread for all clients would be the busiest of a run, and so the first to miss its schedule on
+/// contended processors. An expired request also costs f + 1 queries, and at first as many connections (R3).
+const MIN_THREAD_COUNT: usize = 4;
 const CONCURRENT_CONNECT_COUNT: usize = 128;
 /// Without `request_deadline_s`, a request outlives the run by this much.
 const LIFETIME_MARGIN: Duration = Duration::from_secs(3600);
@@ -82,7 +83,7 @@ impl LoadGenerator {
         let peak_rate = workload.load.iter().map(|phase| phase.rate.0).fold(0.0, f64::max);
         let thread_count = ((peak_rate / REQUESTS_PER_S_PER_THREAD).ceil() as usize)
             .max(setup.clients.len() / CLIENTS_PER_THREAD)
-            .max(workload.request_deadline_s.map_or(0, |_| MIN_THREAD_COUNT_WITH_DEADLINE));
+            .max(MIN_THREAD_COUNT);
         let workers = Workers::start("load", thread_count)?;
         let clients = connect_clients(workload, &setup, &workers).await?;
 
