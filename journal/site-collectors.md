@@ -37,7 +37,7 @@ One run each; p50 / p99 in ms, and the validators' cores. The load simulator, wi
 | 100, 2,000 | 352 / 458, 15.2 | 345 / 460, 12.3 | Not run |
 | 100, 40,000 | 387 / 518, 66.3 | 384 / 509, 68.0 | Not run |
 
-The last column buys latency with idle processors, and ends when queues form. It was measured before 3 ms were added to the slack. The longer margin cut the announcements of
+The last column buys latency with idle processors, and ends when queues form. A tolerance of 3 ms instead of 1 lost that gain. The longer margin cut the announcements of
 the last row from 511 to 132 Mbit/s in total, because batches had counted as overdue before their block could arrive. Its control messages are then 6 Mbit/s per
 validator without headers, but 62 Mbit/s of proposals at the sequencer. Cumulative announcements were not built: a receiver that lacks the announced tip could not attribute its ancestors.
 

@@ -15,6 +15,9 @@ use crate::policy::{IDLE_BACKLOG, MAX_OVERDUE_SIGNATURE_COUNT, QUIET_BYTES_PER_S
 /// Two validators' estimates of one link's delay differ by less than this.
 const VERIFIER_DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 
+/// Peers report their round trips in whole milliseconds.
+const DELAY_RESOLUTION: Duration = Duration::from_millis(1);
+
 /// What a validator does with a batch while all n validators vote.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum VerificationRole {
@@ -134,7 +137,7 @@ fn choose_verification_role(
     let arrivals = verifiers.map(|it| get_distance(it) + peers.get_link_delay(it, own_index));
     // A dependent waits for the slowest verifier, so only short processors justify more than its slack.
     let tolerance = env.slack.get_slack(peers, sequencer, own_index)
-        + VERIFIER_DISTANCE_MARGIN
+        + DELAY_RESOLUTION
         + 4 * env.get_congestion().saturating_sub(IDLE_BACKLOG / 4);
     (select_lowest(arrivals, weak_quorum)? <= get_distance(own_index) + tolerance)
         .then_some(VerificationRole::Dependent)
