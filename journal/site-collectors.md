@@ -54,3 +54,9 @@ In the last row all votes went to all again, which led to the longer margin. At 
 verified 38% of the batches.
 
 The core's profile is flat: vote signatures take a fifth, and no rule takes over 3%. We therefore did not make the rules incremental.
+
+## Open
+
+With the longer margin, the only run of 100 validators at 2,000 tx/s failed, with two switches and a commit gap of 7.1 s. The machine was so oversubscribed that the
+generator ran 3.9 s late. The load simulator shows such a collapse on a shared machine before these changes too: with `--cores` 4, 6 and 9 before, and with 4 and 6 after.
+Control traffic rose to 10 MB/s per validator. We assume that announcements of overdue batches sustain the overload.
