@@ -39,3 +39,28 @@ The rotation had 492 / 1,601, a gap of 0.31 s, and optimistic mode after 20 s.
 
 Do the changes made for those causes hold on separate machines, and what limits the load there? One machine cannot carry 100 validators
 beyond 2,000 tx/s: do 100 carry 40,000 tx/s from 10,000 clients, also with 33 crashed? That takes the same cluster, and then one of 100 validators.
+
+## Second cluster
+
+The build is 500557e with the seven consensus commits from "Collect votes once per site" on. Every request was certified, with no violation.
+Time allowed only these runs, so the comparison lacks three of its six, and the failure its second.
+
+| Run, in order | 40,000 tx/s | 10 tx/s | Cores | Steal time in cores: median, highest, validator 0 |
+|---|---|---|---|---|
+| `machines_peak.toml` | 326 / 481 | 271 / 366 | 31.9 | 0.23, 1.20, 0.12 |
+| The same on 0.3.0 | 373 / 908 | 278 / 370 | 33.9 | 0.30, 2.26, 1.32 |
+| `machines_peak.toml` | 327 / 481 | 277 / 354 | 31.6 | 0.30, 1.66, 0.22 |
+
+The target of 290 / 400 is missed. That run of 0.3.0 is no fair baseline, because its busiest validator was starved; on the first cluster it had 353 / 514.
+
+| Case | Result | Target for p99 |
+|---|---|---|
+| `machines_failure.toml`: the outage begins | 868 / 1,886 | 2,000 |
+| It lasts | **729 / 3,612, with one commit gap of 2.55 s** | 900 |
+| The ten catch up, in 20 to 24 s | **507 / 1,897.** Optimistic mode returned 10 s after the load | 1,000 |
+| `machines_rotation.toml`, with 1.5 cores of steal time on the rotated validator | **363 / 1,055**, a gap of 0.38 s, optimistic mode after 12.4 s | 1,000 |
+
+| `machines_capacity.toml`, offered tx/s | 50,000 | 57,000 | 64,000 | 72,000 | 85,000 |
+|---|---|---|---|---|---|
+| Goodput of those 8 s | 48,421 | 56,642 | 62,563 | 69,208 | 73,099 |
+| p99 | 565 | 624 | 849 | 1,745 | 5,676 |
