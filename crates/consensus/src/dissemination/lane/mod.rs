@@ -17,7 +17,6 @@ mod verification;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
 
 use self::announcer::{Announcer, send_announcements};
@@ -29,8 +28,6 @@ use crate::policy::{AVAILABLE_ONLY_DURATION, REANNOUNCE_INTERVAL, VERIFIER_OVERL
 use crate::recent_cache::RecentCache;
 use crate::{Config, FetchItem, Recipient, Record};
 
-/// The windows of 12 lanes at the default quota. They cover 600 ms at 450,000 requests per second.
-const MIN_TOTAL_WINDOW_BYTES: usize = 192 << 20;
 const RECENT_BATCH_BYTES: usize = 48 << 20;
 /// The weight of a cached batch beyond its bytes.
 const BATCH_OVERHEAD_BYTES: usize = 4096;
@@ -73,14 +70,9 @@ pub(crate) struct Lanes {
     is_catching_up: bool,
 }
 
-/// Returns the most uncommitted batch bytes of a lane (L5). A quota below the default is a choice of
-/// less memory, so only the others get their share of [`MIN_TOTAL_WINDOW_BYTES`].
+/// Returns the most uncommitted batch bytes of a lane (L5).
 pub(crate) fn get_window_bytes(config: &Config) -> usize {
-    let min_bytes = match config.lane_quota_bytes >= DEFAULT_LANE_QUOTA_BYTES as usize {
-        true => MIN_TOTAL_WINDOW_BYTES / config.committee.get_size(),
-        false => 0,
-    };
-    min_bytes.max(2 * config.lane_quota_bytes)
+    2 * config.lane_quota_bytes
 }
 
 impl Lanes {
