@@ -72,6 +72,12 @@ impl FromStr for TokenUri {
                     let names = names.join(", ");
                     format!("attribute {number} {side} the `?` is unknown, expected one of {names}")
                 })?;
+                // Errors quote the paths, so neither may absorb a PIN behind a wrong separator.
+                ensure!(
+                    !["module-path", "pin-source"].contains(name)
+                        || !value.contains([';', '?', '=']),
+                    "{name} holds `;`, `?` or `=`; separate the attributes after the `?` with `&`"
+                );
                 let value = Zeroizing::new(percent_decode_str(value).collect());
                 ensure!(uri.0.insert(name, value).is_none(), "the URI has {name} twice");
             }
@@ -135,7 +141,8 @@ mod tests {
             attributes.shuffle(&mut rng);
             let parts = attributes.map(|it| [it, [";", "&", "?"].choose(&mut rng).unwrap()]);
             let text = SCHEME.to_owned() + &parts.as_flattened().concat();
-            let error = text.parse::<TokenUri>().err().map(|error| format!("{error:#}"));
+            let source = crate::KeySource::from(std::ffi::OsString::from(&text));
+            let error = source.open_key().err().map(|error| format!("{error:#}"));
             assert!(!format!("{} {error:?}", remove_secrets(&text)).contains("s3cret"), "{text}");
         }
     }
