@@ -20,11 +20,9 @@ use super::requests::{PendingRequest, RangeOffer, Requester};
 use super::{CHUNK_BYTES, CatchUpContext, CatchUpGoal, RANGE_BYTES};
 use crate::storage::ledger_thread::LedgerCommand;
 
-/// The most ranges behind one that waits for a late chunk. They fill a link of 600 Mbit/s for 3 s.
-pub(super) const MAX_QUEUED_RANGE_COUNT: usize = 7;
-/// The most ranges behind one that is being imported. The three cover the chunks in flight, and
+/// The most ranges behind the one that is imported next. The three cover the chunks in flight, and
 /// more would only use memory while the import is the slower step.
-const MAX_RANGE_COUNT_BEHIND_IMPORT: usize = 2;
+const MAX_QUEUED_RANGE_COUNT: usize = 2;
 /// The limit of the total length of those ranges. A longer range is downloaded alone.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
 /// A longer range is compared with the offers of other sources before it is downloaded.
@@ -83,24 +81,18 @@ impl Client {
         let mut meter = ProgressMeter::new(self.take_sample());
         loop {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
-            let is_importing = watch::Sender::new(false);
             let schedule = async {
-                self.schedule_downloads(sender, is_importing.subscribe()).await;
+                self.schedule_downloads(sender).await;
                 Ok(())
             };
-            let import = self.import_downloads(receiver, &is_importing, &mut meter);
             // A failure excludes a source and cancels the later ranges, whose offsets came from it.
-            if tokio::try_join!(schedule, import).is_ok() {
+            if tokio::try_join!(schedule, self.import_downloads(receiver, &mut meter)).is_ok() {
                 return;
             }
         }
     }
 
-    async fn schedule_downloads(
-        &self,
-        downloads: mpsc::Sender<Download>,
-        mut is_importing: watch::Receiver<bool>,
-    ) {
+    async fn schedule_downloads(&self, downloads: mpsc::Sender<Download>) {
         let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES as usize));
         let mut exhausted = ValidatorSet::default();
         let mut start = self.get_staged_end().unwrap_or_else(|| self.get_ledger_end());
@@ -109,11 +101,6 @@ impl Client {
         // So they have after a tail, whose blocks are useless without the next certificate.
         let mut has_more = self.get_staged_end().is_some();
         while has_more || start.height < self.goal.borrow().target_height {
-            let has_room = |is_importing: &bool| {
-                let queued_count = MAX_QUEUED_RANGE_COUNT - downloads.capacity();
-                !is_importing || queued_count < MAX_RANGE_COUNT_BEHIND_IMPORT
-            };
-            drop(is_importing.wait_for(has_room).await);
             let Ok(slot) = downloads.reserve().await else { return };
             start = start.max(self.get_ledger_end());
             let offer = match self.fetch_first_offer(start, &mut exhausted).await {
@@ -242,12 +229,10 @@ impl Client {
     async fn import_downloads(
         &self,
         mut downloads: mpsc::Receiver<Download>,
-        is_importing: &watch::Sender<bool>,
         meter: &mut ProgressMeter,
     ) -> Result<(), ()> {
         while let Some(mut download) = downloads.recv().await {
-            let result = self.import_download(&mut download, is_importing).await;
-            is_importing.send_replace(false);
+            let result = self.import_download(&mut download).await;
             if self.context.core.has_inapplicable_block() {
                 break;
             }
@@ -257,17 +242,12 @@ impl Client {
         Ok(())
     }
 
-    async fn import_download(
-        &self,
-        download: &mut Download,
-        is_importing: &watch::Sender<bool>,
-    ) -> Result<(), DownloadError> {
+    async fn import_download(&self, download: &mut Download) -> Result<(), DownloadError> {
         // Certified blocks that follow the right height are the bytes at the right offset (D2).
         if download.parent_height != download.start.height {
             return Err(DownloadError::WrongOffset);
         }
         let range = (&mut download.task).await.or(Err(DownloadError::Unavailable))??;
-        is_importing.send_replace(true);
         let (reply_sender, reply) = oneshot::channel();
         self.context.ledger_queue.push(LedgerCommand::Import(Box::new(range), reply_sender));
         let is_connected = reply.await.or(Err(DownloadError::Unavailable))?;

@@ -15,12 +15,11 @@ use tokio::sync::OnceCell;
 
 use super::CHUNK_BYTES;
 use super::chunk::Chunk;
-use super::client::MAX_QUEUED_RANGE_COUNT;
 use super::hedging::{CHUNK_HEDGE_FACTOR, wait_until_overdue};
 use super::requests::Requester;
 
 /// Peers may ask for the chunks of this many nominal ranges after the ledger's end.
-const MAX_PREFETCHED_RANGE_COUNT: u64 = MAX_QUEUED_RANGE_COUNT as u64 + 3;
+const MAX_PREFETCHED_RANGE_COUNT: u64 = 8;
 
 /// Returns the current sources of a range.
 pub(super) type SourceLister = Arc<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>;

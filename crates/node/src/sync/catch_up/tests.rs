@@ -2,7 +2,6 @@
 
 mod certificate_gaps;
 mod frozen_format;
-mod pipelining;
 mod sharing;
 
 use std::collections::BTreeSet;
