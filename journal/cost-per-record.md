@@ -27,7 +27,7 @@ The roofline is an estimate from the bytes hashed and copied, and from the libra
 | Rounds of up to 1,024 signatures instead of 384, a pause of 12 round durations instead of 4, payloads hashed on receipt | Together, 4.6 to 3.6 us with four validators at 100,000 tx/s. None in the small peak, whose pause is at its limit of 6 ms |
 | The cache copies no block for a few skipped retries | `ledger-append` from 1.45 to 1.23 us in the same runs |
 | One parity sector for a short group | A third of the vote log's synced bytes at a low load, by arithmetic |
-| [Intervals of request ids](bug-k367-far-future-request-id.md); one lock per certificate; index keys computed outside the lock; a lasting write-back thread; 3 MiB in transit to the core; up to 10 verification threads | Not measured alone |
+| [Intervals of request ids](bugs/bug-k367-far-future-request-id.md); one lock per certificate; index keys computed outside the lock; a lasting write-back thread; 3 MiB in transit to the core; up to 10 verification threads | Not measured alone |
 
 ## Not kept: our own AVX-512 verifier
 

@@ -1,6 +1,6 @@
 # Calls that truncate, overwrite or delete
 
-The rule since [K20](bug-k20-read-outage.md): nothing removes synced blocks, certificates or votes before a verified
+The rule since [K20](bugs/bug-k20-read-outage.md): nothing removes synced blocks, certificates or votes before a verified
 replacement is durable. This is a model-made list of the calls, without fault injection.
 
 ## The `ledger` crate
@@ -26,7 +26,7 @@ replacement is durable. This is a model-made list of the calls, without fault in
 | `merge_runs` | Deletes its inputs | After the checkpoint that names the output is durable |
 | `TradeIndex::open`, `clear_entries`, `merge_last_runs` | Deletes runs | They are derived, and have the index's own names |
 | `VoteLog::open` | Cuts a torn tail | After a whole read, and beyond every recorded sync |
-| `remove_unsynced_bytes` | Truncates the vote log after a failed write or fsync | Only to the length of the last successful fsync, a sector boundary. No later vote was sent, and the log is poisoned ([K337](bug-k337-failed-write-loses-vote-log.md)) |
+| `remove_unsynced_bytes` | Truncates the vote log after a failed write or fsync | Only to the length of the last successful fsync, a sector boundary. No later vote was sent, and the log is poisoned ([K337](bugs/bug-k337-failed-write-loses-vote-log.md)) |
 | `rename_damaged_files` | Renames a lost log | It is kept |
 | `LogPruner::prune`, `start_file` | Overwrites an old log file | After the next file and the ledger are synced |
 | `rewrite_records` | Prunes the old log | After the same records are durable under the new key |

@@ -57,7 +57,7 @@ By rule 5, no bucket is charged before the first block of protocol 4. That block
 
 ## Seals
 
-Seals, Matches and handovers keep their layouts. [K323](bug-k323-slow-disk-elected.md) did not need the planned version 2.
+Seals, Matches and handovers keep their layouts. [K323](bugs/bug-k323-slow-disk-elected.md) did not need the planned version 2.
 
 ## Receipts and evidence
 

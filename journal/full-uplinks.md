@@ -56,7 +56,7 @@ In the last, optimistic mode returned after 28 s, and the lowest goodput of 5 s 
 ## K10
 
 With the first five changes, the longest simulated wait in the second second after an outage of 6 s is 4.0 s, and its test passes.
-Backlogs are still not served oldest first, and the [bound for longer pauses](bug-k10-backlog-after-a-pause.md) remains.
+Backlogs are still not served oldest first, and the [bound for longer pauses](bugs/bug-k10-backlog-after-a-pause.md) remains.
 
 ## Catch-up
 

@@ -6,7 +6,7 @@ Latency is p50 / p99 in ms.
 ## Problem
 
 The pace, the grants, the relay quotas and the answers derived from `uplink_mbit_s`. On a slower link the queue formed in the network,
-where nothing has priority, and [goodput collapsed](bug-k357-collapse-after-return.md) (K357).
+where nothing has priority, and [goodput collapsed](bugs/bug-k357-collapse-after-return.md) (K357).
 
 ## Options
 

@@ -41,6 +41,6 @@ Model-made reviews listed tests whose limits, workloads or assertions had been w
   resumed after 2.3 s with gaps of at most 1.2 s, and full lanes had refused the request, as L5 permits. So the campaign cannot require that limit of every
   seed. `first_new_request_of_fixed_overloaded_seeds_commits_within_5_s` requires it of the first 50. We tried five scripts for an expected failure, with outages,
   long links and sustained load, and none exceeded 5 s. One seed with a margin of 98 ms would stop failing at the next change of timing. The wait behind a backlog is the open
-  [K10](bug-k10-backlog-after-a-pause.md), which has an expected failure.
+  [K10](bugs/bug-k10-backlog-after-a-pause.md), which has an expected failure.
 - **The model check.** CI gains a second handover of two blocks on two branches (175 s of CPU time), and three views on three branches (41 s).
   Two blocks on three branches take 9 minutes, and stay `#[ignore]`. Pipelined terms at depth 2 [did not finish](safety-kernel.md), and the first abort is still one fixed execution.

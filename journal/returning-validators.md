@@ -5,7 +5,7 @@ The runs and their analysis are model-made. Unless stated, each figure is one ru
 ## Problem
 
 After a partition a validator admitted clients, fetched live batches and led terms while it was hundreds of blocks behind
-(K460, and steps 1 and 4 of [K357](bug-k357-collapse-after-return.md)). Each of f such validators also took its whole gap from the voters.
+(K460, and steps 1 and 4 of [K357](bugs/bug-k357-collapse-after-return.md)). Each of f such validators also took its whole gap from the voters.
 
 ## How a validator knows that it is behind
 

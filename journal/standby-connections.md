@@ -5,7 +5,7 @@ The measurements and tests are model-made. The machine was shared with builds an
 ## Problem
 
 When a region failed, its clients spent 1.9 s probing other failed validators, because hints named the nearest peers. They then chose at random,
-often on another continent, and returned to validators that were still catching up ([the trace](bug-k357-collapse-after-return.md)).
+often on another continent, and returned to validators that were still catching up ([the trace](bugs/bug-k357-collapse-after-return.md)).
 
 ## Decisions
 

@@ -42,7 +42,7 @@ no later version than the pending one is not linked: two callers of one client t
 A model-made test found three ways around the link. An older record with the first update's id satisfied its successor (K590), so the second update
 now waits for the first. A file forgot a rejected row once that was no longer pending (K591). Python started coroutines in the event loop's order (K592).
 
-A failure that arrived before the next call was a fourth: [bug-k590-unread-failures.md](bug-k590-unread-failures.md).
+A failure that arrived before the next call was a fourth: [bug-k590-unread-failures.md](bugs/bug-k590-unread-failures.md).
 
 ## Measurements
 

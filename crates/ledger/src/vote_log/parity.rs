@@ -1,4 +1,4 @@
-//! The parity of a file's last group of records (`journal/bug-k339-unreadable-unsynced-sector.md`).
+//! The parity of a file's last group of records (`journal/bugs/bug-k339-unreadable-unsynced-sector.md`).
 //!
 //! After a power loss nothing states whether the last fsync had completed, so a bad sector in the
 //! last group may be a torn write or hold a vote that was sent. Each fsync therefore also covers the

@@ -1,4 +1,4 @@
-//! Tells an outage of a state directory from its loss (`journal/bug-k330-directory-outage.md`).
+//! Tells an outage of a state directory from its loss (`journal/bugs/bug-k330-directory-outage.md`).
 //!
 //! The process is bound to the directories that it has opened. If a path names another directory or
 //! none, nothing is written and each recovery fails, until one of these holds:

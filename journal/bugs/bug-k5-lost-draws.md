@@ -1,6 +1,6 @@
 # K5: failed leader draws exceed 5 s (reduced, open)
 
-**Found by** the simulator's [search for stalls](stall-search.md). All times are simulated.
+**Found by** the simulator's [search for stalls](../stall-search.md). All times are simulated.
 
 **Causes,** from traces of `starved_voters`:
 

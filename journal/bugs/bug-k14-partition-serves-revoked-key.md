@@ -18,4 +18,4 @@ every reader of a lagging server.
 
 **Test.** `test_a_partitioned_validator_refuses_a_revoked_key` is expected to fail.
 
-[linearizable-reads.md](linearizable-reads.md) replaces this decision.
+[linearizable-reads.md](../linearizable-reads.md) replaces this decision.

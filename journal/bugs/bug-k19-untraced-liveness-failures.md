@@ -1,6 +1,6 @@
 # K19: four liveness failures had not been traced
 
-**Found by** the simulator's campaign, as seeds 22841, 43872, 80636 and 87246. They passed after [the fix](owner-eviction.md) for seed 65158.
+**Found by** the simulator's campaign, as seeds 22841, 43872, 80636 and 87246. They passed after [the fix](../owner-eviction.md) for seed 65158.
 
 **Cause.** We replayed them at the parent of that fix, 54b2765, with a log of every stored and evicted batch. All four fail there, for the
 cause of seed 65158: an owner evicted the batch that follows its committed tip, and no validator kept a copy.

@@ -1,6 +1,6 @@
 # K357: goodput collapses when validators return
 
-Reproduced and traced here; [link-estimate.md](link-estimate.md) has the fix. The experiments and the analysis are model-made.
+Reproduced and traced here; [link-estimate.md](../link-estimate.md) has the fix. The experiments and the analysis are model-made.
 
 ## Problem
 

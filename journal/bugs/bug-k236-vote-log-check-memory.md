@@ -1,6 +1,6 @@
 # K236: the check of the vote log held all of it in memory
 
-**Found by** the model-made [runs of the peak workloads](cost-of-the-fixes.md). The largest RSS reached 2,173 MB in `slow_validator.toml` and 1,343 MB
+**Found by** the model-made [runs of the peak workloads](../cost-of-the-fixes.md). The largest RSS reached 2,173 MB in `slow_validator.toml` and 1,343 MB
 in `flapping_peak.toml`. The manual promises 1 GB, and 2 GB in catch-up.
 
 **Cause.** Before a switch back, `LogChecker` read every vote log file into a growing vector. Nothing bounds their total: a file grows to five times
@@ -30,7 +30,7 @@ A key rotation uses the same filter, because the retired key has voted only in s
 **Open.** A conversion from version 1, a reconstruction and a start without a ledger still read the whole log. Without a ledger any batch may be the
 last copy, so a fix must load them on demand. `start_without_a_ledger_does_not_load_the_whole_log` is the expected failure.
 
-**With 31 validators** the largest RSS of `slow_validator.toml` [halved](cost-of-the-fixes.md), but two of three runs still exceed 1 GB. We first suspected
+**With 31 validators** the largest RSS of `slow_validator.toml` [halved](../cost-of-the-fixes.md), but two of three runs still exceed 1 GB. We first suspected
 the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
 Two runs with a sampling allocator did not reproduce it, on a machine too busy to carry the load. With 31 and with 10 validators the largest heaps
 were 155 and 170 MiB, and the slow validators' were no larger than the others'. The RSS was about twice the heap.

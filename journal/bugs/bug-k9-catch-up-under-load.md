@@ -1,6 +1,6 @@
 # K9: catch-up was slower than the ledger grew
 
-**Found by** model-made runs on [real machines](thousand-machines.md), and one of two runs of `catch_up_50gb.toml`. Optimistic mode returned only
+**Found by** model-made runs on [real machines](../thousand-machines.md), and one of two runs of `catch_up_50gb.toml`. Optimistic mode returned only
 after the load. We reproduced the lossy case with processes in network namespaces, kernel TCP, a round trip of 300 ms and 2% loss. On 50 Mbit/s,
 against a load of 20, the lag grew from 64 to 98 MB in 100 s while half of the link was idle.
 

@@ -1,6 +1,6 @@
 # K8: untraced stalls on busy machines (open, with no test)
 
-**Found by** model-made runs beside other work ([flaky-tests-and-ci-time.md](flaky-tests-and-ci-time.md), [promise-check.md](promise-check.md)): a commit
+**Found by** model-made runs beside other work ([flaky-tests-and-ci-time.md](../flaky-tests-and-ci-time.md), [promise-check.md](../promise-check.md)): a commit
 gap of 7.5 s, 70 MB of records in over 120 s, a test of 31 validators that had not ended after 140 s, a downlink that stayed full for 20 s, and
 a p99 of 2.5 s at 10 tx/s.
 

@@ -11,4 +11,4 @@ The real driver downloads ranges of up to 32 MiB, so the limit appears to be the
 **Fix.** None was tried. A faster simulated download changes the timing of every seed, and needs an independent review.
 
 **Test.** `distant_validator_catches_up_within_5_s` was an expected failure. It passes since a validator that is far behind
-[only downloads](returning-validators.md#older-bugs).
+[only downloads](../returning-validators.md#older-bugs).

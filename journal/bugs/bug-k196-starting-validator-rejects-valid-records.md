@@ -22,4 +22,4 @@ registration, or until a new partition is detected.
 
 **Cost.** Without a quorum, a wrong key gets a retryable error that names it, instead of a final one.
 
-[linearizable-reads.md](linearizable-reads.md) replaces this decision.
+[linearizable-reads.md](../linearizable-reads.md) replaces this decision.

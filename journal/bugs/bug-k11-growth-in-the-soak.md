@@ -1,6 +1,6 @@
 # K11: processor use and memory grew during the soak (no leak found)
 
-**Found by** the model-made [soak](soak.md) of two hours: processor use at 10 tx/s rose by 40%, and the largest RSS from 283 to 532 MB.
+**Found by** the model-made [soak](../soak.md) of two hours: processor use at 10 tx/s rose by 40%, and the largest RSS from 283 to 532 MB.
 
 **The second run.** `soak.toml` ran once at f616e94, on eight virtual processors of its own, with data on tmpfs. Other work used the other 24.
 All 2,472,335 requests were certified through 124 switches, with no violation and a longest commit gap of 2.77 s. The run is **invalid**: eight

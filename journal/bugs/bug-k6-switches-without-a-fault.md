@@ -1,6 +1,6 @@
 # K6: the mode switches with no faulty validator (open)
 
-**Found by** model-made overload runs ([send-windows.md](send-windows.md)).
+**Found by** model-made overload runs ([send-windows.md](../send-windows.md)).
 
 **Cause.** The commit deadline (F5) cannot tell a sequencer that stalls from one that is slow together with everybody else. Earlier allowances for a
 validator's own slow work were removed, because a faulty sequencer can cause that work, and so postpone its replacement.
@@ -29,7 +29,7 @@ same way, and must be replaced within the 5 s. So the limit stays, and `overload
 
 After UDP is blocked, control messages also wait for a round trip, where they once took 150 ms.
 `control_chunks_pass_a_blockage_within_150_ms_and_before_any_feedback` restores that assertion, and is expected to fail. Only sending every
-chunk twice meets it. That [doubled the control bytes](circuit-breaker.md#the-copies-are-gone), and does not prevent the switch. We restored the copies, and blocked UDP six times between four validators, with real TCP at 300 ms:
+chunk twice meets it. That [doubled the control bytes](../circuit-breaker.md#the-copies-are-gone), and does not prevent the switch. We restored the copies, and blocked UDP six times between four validators, with real TCP at 300 ms:
 
 | Load | Switches without and with copies | Longest commit |
 |---|---|---|

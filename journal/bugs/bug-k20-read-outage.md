@@ -15,7 +15,7 @@ certificate that it could verify.
 - Recovery cuts nothing that was synced (`store/retained.rs`). A wrong diagnosis therefore costs a restart, and no data.
 
 One failed read of `validator-sets.json` or `damage.json` could also replace that file; both are errors now.
-[destructive-calls.md](destructive-calls.md) lists every call that removes or overwrites bytes.
+[destructive-calls.md](../destructive-calls.md) lists every call that removes or overwrites bytes.
 
 **Test.** `retention.rs` of the ledger. Taking out the probe, the check of a whole file, or the retention failed 3, 2
 and 3 tests. The seeded `file_faults.rs` of the ledger and of the node fail each kind of file operation, once and for

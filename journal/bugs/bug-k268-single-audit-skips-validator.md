@@ -23,4 +23,4 @@ A further model-made client test found three faults in that fix:
 **Cost.** While a validator is down the command takes 10 s longer. On a slow link it waits for up to 17 entries from each validator: 46 s instead of 13 s with 13 validators, records of 200 KB and 2 Mbit/s.
 There, up to f validators whose random ranges are much larger than the others' can be named as not cross-checked.
 
-[linearizable-reads.md](linearizable-reads.md) replaces this decision.
+[linearizable-reads.md](../linearizable-reads.md) replaces this decision.

@@ -1,6 +1,6 @@
 # K10: at peak load, requests wait over 5 s after a pause of commits (reduced, open)
 
-**Found by** model-made runs of `key_rotation.toml`, and of an outage on [real machines](thousand-machines.md). All times here are simulated,
+**Found by** model-made runs of `key_rotation.toml`, and of an outage on [real machines](../thousand-machines.md). All times here are simulated,
 at 40,000 tx/s on links of 1 Gbit/s, in single runs.
 
 **Fixed cause.** A new core, as after a restart or a set change, raised its capacity estimate at the lowest speed. It took 3 s to reach the

@@ -23,7 +23,7 @@ Parity makes it unnecessary to tell the executions apart. If one sector of the g
 execution. If that does not yield the group's checksum, a second sector is wrong, so the fsync had not completed. Two slots keep a
 group's parity while the next one is written. A slot also states that all earlier bytes were synced. Recovery ends with an empty
 slot, because it may send the votes of a torn group that it keeps. Readable garbage in one synced sector, which used to be
-[left to the peers](vote-log-format.md), is restored too.
+[left to the peers](../vote-log-format.md), is restored too.
 
 Median time of an append and its sync in µs, on ext4 on a virtual disk that other builds were using. Five alternated runs of 400 groups:
 

@@ -1,6 +1,6 @@
 # K2: optimistic mode returns with an edit on disk (open)
 
-**Found by** the model-made work on the [whole re-read](whole-reread.md).
+**Found by** the model-made work on the [whole re-read](../whole-reread.md).
 
 **Cause.** A Match vouches for a read that has ended. An edit that follows the read of its byte, and changes no file time, is found only
 by the next read: a client's, the scrub's, or the next BFT epoch's. A whole read is reused for 2n times its duration.

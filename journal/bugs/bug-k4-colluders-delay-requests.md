@@ -1,6 +1,6 @@
 # K4: ten colluders delay honest requests for over 5 s
 
-**Found by** the simulator's [search for stalls](stall-search.md), and [by a written strategy](withheld-batches.md). We traced each strategy
+**Found by** the simulator's [search for stalls](../stall-search.md), and [by a written strategy](../withheld-batches.md). We traced each strategy
 with a log of all votes, fetches, copies and grants. All times are simulated.
 
 | Strategy | Cause | Fix | Longest wait before | After |
