@@ -56,3 +56,5 @@ No simulator test fills the wider window with a faulty owner's batches.
 | One write of each record | Not built: at most the vote log's 0.95 cores, and every recovery path would change |
 
 **Wrong guess:** that longer rounds are free on saturated processors. The pacing interval also grows while processors are idle, and the windows then turn each added delay into lower throughput.
+
+The wider lane windows of commit c3cfbd4a were reverted: they showed no gain, and no test bounds their memory under a faulty owner.

@@ -64,3 +64,10 @@ On 31 machines, ten validators needed 26 to 58 s, some with idle processors and 
 allow 96 MiB per latency of the slowest chunk. [Longer ranges](catch-up.md) had cost too much memory while the import was the slower step, so the limit is now eight only while
 the first range waits for a chunk. With that and the changes above, they needed 20 to 24 s in one run; their links allow about 22.
 Optimistic mode still returned only 60 s after the outage, which was after the load's end.
+
+## Afterwards
+
+The eight ranges of commit 984fe371 were reverted. With them a validator that returns after a pause grew by 152 and 163 MB, where `a_paused_validator_keeps_memory_bounded_everywhere` allows 100.
+They would need a condition that holds only on long links.
+
+CI now runs `goodput_holds_when_validators_return_to_slow_links` after its other jobs, unchanged. That separates the slow link from the processor contention of K620, which stays open and which no test covers.

@@ -328,6 +328,25 @@ def test_overload_gets_429_and_a_stop_answers_the_open_calls(devnet: Devnet) -> 
         assert gateway.process.wait(TIMEOUT_S) == 0
 
 
+def test_an_update_fails_behind_a_rejection_that_no_caller_received(new_devnet: Devnet) -> None:
+    first, second = ({"name": "title", "expected_version": version} for version in (0, 1))
+    with Gateway(new_devnet) as rival:
+        rival.submit_record("rival", streams=[first])
+    with Gateway(new_devnet, "--timeout-s=8") as gateway:
+        with new_devnet.pause_validators(2, 3):
+            gateway.submit_record("first", 504, streams=[first])
+        wait_until(lambda: gateway.get_usage("pending_records") == 0)
+        assert gateway.submit_record("next", 424, streams=[second])["error"] == "predecessor_failed"
+
+
+def test_a_read_only_client_key_gets_status_403(new_devnet: Devnet) -> None:
+    new_devnet.run_command("kiravale", "keygen", "reader.key")
+    governance = ("governance", f"--key={new_devnet.get_governance_key(0)}")
+    new_devnet.run_json_command(*governance, "register-client", "reader.key", "--read-only")
+    with Gateway(new_devnet, "--key=reader.key") as gateway:
+        assert gateway.submit_record("refused", 403)["error"] == "forbidden"
+
+
 def test_an_outage_shows_and_loses_no_record(new_devnet: Devnet) -> None:
     with Gateway(new_devnet, "--timeout-s=3") as gateway:
         wait_until(lambda: gateway.get_status("/readyz") == 200)

@@ -21,3 +21,15 @@ work on the host, but did not measure it.
 median did not rise in the last 40 minutes. Those that had restarted over 20 minutes earlier had 295 to 342 MB. A leak would separate the two groups.
 
 **Fix and test.** None, because no defect showed. Two hours cannot exclude a leak of a few MB per hour, and no valid soak has run.
+
+## A valid soak
+
+`soak_seven.toml` ran at fcb6b2b7, with priority on twelve processors of a busy machine and data on tmpfs. Its p99 schedule lag was 16 ms, and it had no violation.
+
+| Median per ten minutes | Values |
+|---|---|
+| Cores of all validators | 0.52, 0.65, 0.65, 0.67, 0.71, 0.68, 0.66, 0.72, 0.70, 0.75, 0.74, 0.87 |
+| Largest RSS, MB | 113, 448, 538, 593, 608, 633, 638, 649, 687, 701, 717, 729 |
+| File descriptors | 577, 1153, 1158, 1400, 1104, 1201, 1245, 1230, 1342, 1215, 1252, 1325 |
+
+The RSS rose in every window, by about 17 MB per burst of 200,000 records in the last 80 minutes. An index that is not yet flushed could explain that, but no heap profile was taken, so K11 stays open.

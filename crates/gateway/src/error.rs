@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{StatusCode, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use kiravale_client::Error;
 use kiravale_client::encryption::EncryptionError;
+use kiravale_client::{Error, RejectionReason};
 
 use crate::Context;
 
@@ -67,7 +67,9 @@ impl From<Error> for ApiError {
             | Error::After(_)
             | Error::Stream(_)
             | Error::Filter(_) => Self::new_invalid(error),
-            Error::NotAuthor(_) => Self::new(StatusCode::FORBIDDEN, "forbidden", error),
+            Error::NotAuthor(_) | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => {
+                Self::new(StatusCode::FORBIDDEN, "forbidden", error)
+            }
             Error::PredecessorFailed => Self::new(
                 StatusCode::FAILED_DEPENDENCY,
                 "predecessor_failed",

@@ -59,11 +59,16 @@ pub(crate) async fn submit_record(
     let client = context.client.clone();
     let submission = tokio::spawn(async move {
         let _permits = permits;
-        client.submit(record).await
+        let mut submission = client.start_submission(record).await?;
+        let read_marker = submission.take_read_marker();
+        Ok((submission.await, read_marker))
     });
     let response = async {
-        let result = submission.await.unwrap_or(Err(Error::Closed));
-        build_outcome_response(&context, result, certificate_form).await
+        let (result, read_marker) = submission.await.unwrap_or(Err(Error::Closed))?;
+        let response = build_outcome_response(&context, result, certificate_form).await;
+        // A failure whose call has ended stays unread, and so fails the updates that build on it.
+        read_marker.mark_read();
+        response
     };
     context.limit_wait(response).await
 }
