@@ -64,3 +64,36 @@ The target of 290 / 400 is missed. That run of 0.3.0 is no fair baseline, becaus
 |---|---|---|---|---|---|
 | Goodput of those 8 s | 48,421 | 56,642 | 62,563 | 69,208 | 73,099 |
 | p99 | 565 | 624 | 849 | 1,745 | 5,676 |
+
+The limit is the configured link. At 73,000 tx/s each validator receives 459 Mbit/s and sends up to 571, with 1.1 idle cores in the median.
+The queues are at the three busiest members; the other sites keep a p99 under 900.
+
+With exactly a quorum, every commit waits for the slowest machine, and most seconds had a p99 of 950 to 1,250. The gap began when voters nullified
+the live leader's view as overdue. Its open view then waited for proposals and votes, and one validator for its own build. We did not isolate why.
+That leader was nullified again as the partition healed, which set the last phase's p99. All ten were current 22 s before the load ended.
+
+## 100 validators: a collapse (K650, open)
+
+One run of `machines_hundred.toml`, with that build and nine load machines. **It failed, and has no checked history and no client latency:**
+four load machines were still waiting for certificates when the cluster's time ended. The figures are medians of the validators' own metrics.
+
+| Interval | Entries/s | Control traffic, Mbit/s | All traffic sent | Mean time from admission to commit |
+|---|---|---|---|---|
+| 15 to 44 s | 37,477 of 40,000 | 37, at most 140 (target 20) | 295 Mbit/s | 640 ms |
+| 55 to 80 s, with 33 crashed | **3,550** | **385** | 518 Mbit/s, or 47,600 packets/s | 4,516 ms |
+
+After the crash one validator logged stalls of 3.5, 16.6 and 15.7 s. The 33 restarted at 83 s, after the load, and stalls of 25 to 68 s continued for the
+remaining four minutes. Control traffic filled the machines' packet rate while the link estimate stayed at 600 Mbit/s, and live peers counted as silent.
+Which messages cause it is not traced. Some machines lost half of their processors to their hosts, and with exactly a quorum each one is needed.
+
+## Set changes on one shared machine
+
+Other work ran beside these. All certified every request with no violation, but in those marked * the generator missed its schedule, so they are invalid.
+
+| Workload | Build | Highest p99 of a phase | Gap, s | Optimistic mode after, s |
+|---|---|---|---|---|
+| `membership_change.toml`: addition; removal | Before distant marks were kept | 1,249; 1,040 | 0.41 | 12.2; 4.5 |
+| `upgrade.toml` * | The same | 4,231 | Not measured | 8.0 |
+| `maintenance.toml` *, two runs | 44c3549 | 4,690; 4,738 | 0.79; 0.42 | 7.5 to 15.4; 6.6 to 7.8 |
+| `upgrade_with_outage.toml` *, with a stale second binary that rebuilt every index | 44c3549 | 37,306 | 3.66 | |
+| The same *, with the right binary | 44c3549 | 6,145 | 2.55 | |
