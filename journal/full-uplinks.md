@@ -70,4 +70,5 @@ Optimistic mode still returned only 60 s after the outage, which was after the l
 The eight ranges of commit 984fe371 were reverted. With them a validator that returns after a pause grew by 152 and 163 MB, where `a_paused_validator_keeps_memory_bounded_everywhere` allows 100.
 They would need a condition that holds only on long links.
 
-CI now runs `goodput_holds_when_validators_return_to_slow_links` after its other jobs, unchanged. That separates the slow link from the processor contention of K620, which stays open and which no test covers.
+CI now runs `goodput_holds_when_validators_return_to_slow_links` after its other jobs, unchanged. That separates the slow link from the processor contention of K620, which stays open.
+A model-made review found that less strict, so CI also runs it beside the other jobs, as an expected failure that may pass.
