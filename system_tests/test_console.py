@@ -423,7 +423,7 @@ def test_mode_switch_is_shown_with_its_cause(devnet: Devnet, page: Page) -> None
             re.compile(f"Entered because .* silent.*validator {sequencer} is silent")
         )
         expect(page.locator("#validators li").nth(sequencer)).to_contain_text(
-            re.compile(r"height \d+silent")
+            re.compile(r"height [\d,]+silent")
         )
     expect(page.locator("#mode-reason")).to_contain_text("all ledgers matched")
 
