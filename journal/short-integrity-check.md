@@ -1,5 +1,7 @@
 # The short integrity check
 
+Release 0.5.0 [deleted it](bugs/bug-l7-short-check-passes-edit.md). The table remains, for the scrub.
+
 ## Problem
 
 Every BFT epoch made all validators read every byte (S1). In `old_ledger.toml` a key rotation kept the cluster in BFT mode for 49 s, and

@@ -152,12 +152,9 @@ pub enum Action {
 /// The argument of [`Action::CheckLedger`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CheckRequest {
-    /// The ledger must have been re-read since the first request with this number. A later request
+    /// Every stored byte must have been read since the first request with this number. A later request
     /// with the same number extends that read to the new blocks.
     pub reread_number: u64,
-    /// Whether the re-read may skip unchanged files that were verified recently. Otherwise it covers
-    /// every stored byte.
-    pub is_short: bool,
 }
 
 /// The destination of a message. It is never the sender.

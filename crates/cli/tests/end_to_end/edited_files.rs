@@ -72,6 +72,25 @@ async fn a_key_that_is_edited_into_the_checkpoint_reads_nothing() -> Result<()> 
 
 #[tokio::test]
 async fn optimistic_mode_does_not_return_while_an_edit_is_on_disk() -> Result<()> {
+    require_repair_before_return(switch_modes).await
+}
+
+#[tokio::test]
+async fn optimistic_mode_does_not_return_after_a_planned_stop_with_an_edit_on_disk() -> Result<()> {
+    require_repair_before_return(async |cluster, validator| {
+        cluster.processes.stop_validators(&[validator]).await?;
+        cluster.processes.wait_for_mode(ModeKind::Bft, TIMEOUT).await?;
+        cluster.processes.start_validator(validator)?;
+        cluster.require_progress().await?;
+        cluster.processes.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await.map(drop)
+    })
+    .await
+}
+
+/// Edits two verified files, and keeps their metadata. `run_bft_epoch` must then repair both.
+async fn require_repair_before_return(
+    run_bft_epoch: impl AsyncFn(&mut LoadedCluster, ValidatorIndex) -> Result<()>,
+) -> Result<()> {
     let mut cluster = start_with_checkpoint(ModeKind::Optimistic).await?;
     let paths = [
         cluster.get_path(AFFECTED, "ledger/segments/00000000.segment"),
@@ -89,7 +108,7 @@ async fn optimistic_mode_does_not_return_while_an_edit_is_on_disk() -> Result<()
     for (index, mapping) in mappings.iter_mut().enumerate() {
         overwrite_bytes(mapping.get_bytes(), offsets[index], &[!originals[index]]);
     }
-    switch_modes(&mut cluster, VALIDATORS[0]).await?;
+    run_bft_epoch(&mut cluster, VALIDATORS[0]).await?;
     assert_eq!(read_bytes(), originals, "an edit is on disk");
     require_true_answers(cluster).await
 }

@@ -1,6 +1,6 @@
 //! The return to optimistic mode.
 //!
-//! - A BFT epoch begins: re-read the ledger, and after a fault all of it (S1).
+//! - A BFT epoch begins: re-read the whole ledger (S1).
 //! - Every validator has kept up for its observation window: extend that read to the head (S1).
 //! - The ledger is intact: sign Match, or Ready (S2).
 //! - A flag, damage or a failed challenge: sign no Ready until its range is served correctly (S2).
@@ -166,7 +166,6 @@ impl SwitchPolicy {
         let committed = chain.get_committed();
         self.accused = accused;
         self.own_ledger.poll_report(env);
-        self.own_ledger.record_faults(committed);
         if let Some(statement) = self.unsigned_match.take() {
             self.send_match(env, committed, statement);
         }
@@ -313,7 +312,6 @@ impl SwitchPolicy {
             std::mem::replace(self, Self::new(committee));
         (self.observation, self.own_ledger, self.suspicions) =
             (observation, own_ledger, suspicions);
-        self.own_ledger.enter_next_set();
         self.observation.reindex(by_key);
         self.suspicions.reindex(by_key);
     }

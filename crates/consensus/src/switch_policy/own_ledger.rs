@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{ChainState, Epoch, Height, Mode, Position, PositionRange, Timestamp};
+use kiravale_types::{ChainState, Epoch, Height, Position, PositionRange, Timestamp};
 
 use super::suspicion::MAX_RANGE_COUNT;
 use crate::dissemination::Environment;
@@ -19,11 +19,6 @@ pub(crate) struct OwnLedger {
     running_check: Option<RunningCheck>,
     check_at: Duration,
     has_check_failed: bool,
-    /// Whether a flag, a Rejoin or own damage has shown since the last optimistic epoch began. Each
-    /// re-read is then whole.
-    has_seen_fault: bool,
-    /// The first epoch of a validator set, if a re-read has begun between the last abort and that set.
-    continued_epoch: Option<Epoch>,
     /// The causes that the last re-read has answered.
     reread_causes: RereadCauses,
     /// Counts the re-reads that have begun.
@@ -37,7 +32,6 @@ pub(super) struct RereadCauses {
     rejoin_epoch: Option<Epoch>,
     flag_position: Option<Position>,
     change_count: u64,
-    is_whole: bool,
 }
 
 struct RunningCheck {
@@ -89,19 +83,6 @@ impl OwnLedger {
     pub fn handle_seal(&mut self) {
         let is_reread = self.reread_causes.change_count == self.change_count;
         self.report.take_if(|report| report.is_repaired && is_reread);
-        self.has_seen_fault = false;
-    }
-
-    /// Remembers the faults of a BFT epoch, because a set change removes their traces from the state.
-    pub(super) fn record_faults(&mut self, committed: &ChainState) {
-        self.has_seen_fault |= committed.mode == Mode::Bft
-            && (committed.has_flag_or_rejoin() || self.has_report() || self.has_check_failed);
-    }
-
-    /// G4: the new set starts two epochs later, and needs no second whole re-read for the same abort.
-    pub(super) fn enter_next_set(&mut self) {
-        let causes = self.running_check.as_ref().map_or(self.reread_causes, |check| check.causes);
-        self.continued_epoch = causes.epoch.map(|epoch| Epoch(epoch.0 + 2));
     }
 
     pub fn poll_report(&mut self, env: &mut Environment) {
@@ -125,11 +106,6 @@ impl OwnLedger {
             rejoin_epoch,
             flag_position: flag.map(|flag| flag.position),
             change_count: self.change_count,
-            // A stalling sequencer can make its abort planned (A4). It gains nothing by that: without
-            // the stall there would have been no abort, and so no check at all.
-            is_whole: self.has_seen_fault
-                || committed.has_flag_or_rejoin()
-                || !committed.is_epoch_planned() && self.continued_epoch != Some(committed.epoch),
         }
     }
 
@@ -157,11 +133,7 @@ impl OwnLedger {
                 Some(RunningCheck { started_at: env.now.wall, is_match_due, causes });
             self.reread_count += u64::from(is_reread || self.has_check_failed);
             env.count_branch(if is_reread { "ledger_reread" } else { "ledger_check" });
-            let (reread_number, is_short) = (self.reread_count, !causes.is_whole);
-            if is_reread && is_short {
-                env.count_branch("ledger_reread_is_short");
-            }
-            env.push_action(Action::CheckLedger(CheckRequest { reread_number, is_short }));
+            env.push_action(Action::CheckLedger(CheckRequest { reread_number: self.reread_count }));
         }
     }
 

@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kiravale_types::{Digest, Header, Height, Position};
+use kiravale_types::{Digest, Header, Height, Position, Timestamp};
 use parking_lot::Mutex;
 
 use super::layout::{ignore_damage, new_damage_error};
@@ -84,8 +84,8 @@ pub struct CheckReport {
     /// The length of the blocks that were re-read.
     pub read_bytes: u64,
     end_offset: u64,
-    /// See [`Shared::count_faults`].
-    fault_count: u64,
+    /// The numbers of requests for a full check, and of findings, when the check began.
+    sign_counts: (u64, u64),
 }
 
 /// Passes the progress to its function, and repairs nothing.
@@ -141,21 +141,35 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         &mut self,
         previous: Option<&CheckReport>,
     ) -> Result<Option<CheckReport>, ScanError> {
-        if previous.is_none() {
-            self.shared.invalidate_verifications();
+        let (shared, read_bytes) = (self.shared.clone(), self.read_bytes);
+        shared.reopen_replaced_files()?;
+        shared.watch_index_files()?;
+        let count_signs =
+            || (shared.integrity.get_generation(), shared.options.damage_log.get_finding_count());
+        let sign_counts = count_signs();
+        let (header, end_offset) = match &shared.state.read().head {
+            Some(stored) => (stored.head.header, stored.end_offset),
+            None => (Header::new_genesis(&shared.get_committee()), 0),
+        };
+        let previous = previous.filter(|previous| previous.sign_counts == sign_counts);
+        let start_offset = previous.map_or(0, |previous| previous.end_offset);
+        self.check_changed_segments(0..start_offset.div_ceil(shared.segments.get_segment_bytes()))?;
+        let files = match start_offset {
+            0 => self.list_files_by_length()?,
+            _ => {
+                let indexes = shared.segments.split_offset(start_offset).0..shared.count_segments();
+                indexes.map(StoredFile::Segment).chain([StoredFile::Certificates]).collect()
+            }
+        };
+        let workers = Workers::spawn_for_check((files.len() / FILES_PER_THREAD) as u64)?;
+        self.check_files(files, start_offset, &workers)?;
+        if start_offset == 0 {
+            shared.integrity.complete_full_check(sign_counts.0);
         }
-        self.run_check(previous, u64::MAX)
-    }
-
-    /// The short check of S1. It verifies each file that has no current record (`verification.rs`),
-    /// and the least recently verified others up to `short_check_bytes`.
-    pub fn check_unverified_files(&mut self) -> Result<Option<CheckReport>, ScanError> {
-        let report = self.run_check(None, self.shared.options.short_check_bytes)?;
-        if report.is_none() {
-            // A repair may have rewritten only a part of a damaged segment that this check has skipped.
-            self.check_changed_segments(0..self.shared.count_segments())?;
-        }
-        Ok(report)
+        let (height, head) = (header.height, header.compute_hash());
+        let read_bytes = self.read_bytes - read_bytes;
+        let report = CheckReport { height, head, read_bytes, end_offset, sign_counts };
+        Ok((count_signs() == sign_counts).then_some(report))
     }
 
     /// T3: verifies every stored byte, the least recently verified first.
@@ -209,44 +223,6 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         Ok(())
     }
 
-    /// Without a `previous` check to extend, it reads `sample_bytes` of the files with a current record.
-    fn run_check(
-        &mut self,
-        previous: Option<&CheckReport>,
-        sample_bytes: u64,
-    ) -> Result<Option<CheckReport>, ScanError> {
-        let (shared, read_bytes) = (self.shared.clone(), self.read_bytes);
-        shared.reopen_replaced_files()?;
-        shared.watch_index_files()?;
-        let count_signs =
-            || (shared.integrity.get_generation(), shared.options.damage_log.get_finding_count());
-        let (sign_counts, fault_count) = (count_signs(), shared.count_faults());
-        let (header, end_offset) = match &shared.state.read().head {
-            Some(stored) => (stored.head.header, stored.end_offset),
-            None => (Header::new_genesis(&shared.get_committee()), 0),
-        };
-        let previous = previous.filter(|previous| previous.fault_count == fault_count);
-        let start_offset = previous.map_or(0, |previous| previous.end_offset);
-        self.check_changed_segments(0..start_offset.div_ceil(shared.segments.get_segment_bytes()))?;
-        let files = match start_offset {
-            0 => self.select_files(sample_bytes)?,
-            _ => {
-                let indexes = shared.segments.split_offset(start_offset).0..shared.count_segments();
-                let certificates = StoredFile::Certificates { start_offset };
-                indexes.map(StoredFile::Segment).chain([certificates]).collect()
-            }
-        };
-        let workers = Workers::spawn_for_check((files.len() / FILES_PER_THREAD) as u64)?;
-        self.check_files(files, start_offset, &workers)?;
-        if start_offset == 0 {
-            shared.integrity.complete_full_check(sign_counts.0);
-        }
-        let (height, head) = (header.height, header.compute_hash());
-        let read_bytes = self.read_bytes - read_bytes;
-        let report = CheckReport { height, head, read_bytes, end_offset, fault_count };
-        Ok((count_signs() == sign_counts).then_some(report))
-    }
-
     fn list_files(&self) -> io::Result<Vec<ListedFile>> {
         let mut runs = self.shared.list_index_runs();
         let damage_log = &self.shared.options.damage_log;
@@ -254,24 +230,15 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         self.shared.list_stored_files(runs)
     }
 
-    /// Returns the files without a current record and `sample_bytes` of the others. The longest runs
-    /// come first, so that the workers end together.
-    fn select_files(&self, mut sample_bytes: u64) -> io::Result<Vec<StoredFile>> {
+    /// Returns every file. The longest runs come first, so that the workers end together.
+    fn list_files_by_length(&self) -> io::Result<Vec<StoredFile>> {
         let mut listed_files = self.list_files()?;
-        listed_files.retain(|listed| {
-            let sampled_bytes = if listed.is_current { listed.byte_count } else { 0 };
-            sample_bytes.checked_sub(sampled_bytes).inspect(|rest| sample_bytes = *rest).is_some()
-        });
         // Repairs of consecutive segments grow, so those keep their order.
         listed_files.sort_by_key(|listed| match listed.file {
             StoredFile::Segment(index) => (Reverse(0), index),
             _ => (Reverse(listed.byte_count), 0),
         });
-        let mut files: Vec<_> = listed_files.into_iter().map(|listed| listed.file).collect();
-        if !files.iter().any(|file| matches!(file, StoredFile::Certificates { .. })) {
-            files.push(self.shared.get_unverified_certificates());
-        }
-        Ok(files)
+        Ok(listed_files.into_iter().map(|listed| listed.file).collect())
     }
 
     /// Verifies the files whose content is in memory, and `files` from `start_offset` of the stream.
@@ -285,7 +252,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         let (shared, reader) = (self.shared.clone(), LedgerReader(self.shared.clone()));
         shared.restore_known_files()?;
         // The check of a segment relies on the order of the certificates.
-        for file in files.extract_if(.., |file| matches!(file, StoredFile::Certificates { .. })) {
+        for file in files.extract_if(.., |file| matches!(file, StoredFile::Certificates)) {
             self.check_file(&file, start_offset)?;
         }
         for files in files.chunks(FILES_PER_THREAD * workers.get_thread_count()) {
@@ -310,11 +277,12 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
 
     fn check_file(&mut self, file: &StoredFile, start_offset: u64) -> Result<(), ScanError> {
         match file {
-            StoredFile::Certificates { start_offset } => self.check_certificates(*start_offset),
+            StoredFile::Certificates => self.check_certificates(start_offset),
             StoredFile::Segment(index) => self.check_segment(*index, start_offset),
             StoredFile::Run(run) => {
                 let Self { shared, handler, .. } = self;
-                let (start, fingerprints) = (shared.begin_verification(), run.read_fingerprints()?);
+                let (start, fingerprints) =
+                    (Timestamp::read_system_clock(), run.read_fingerprints()?);
                 (run.verify_files)(&mut |byte_count| {
                     shared.check_usable().and_then(|()| handler.handle_progress(byte_count))
                 })?;
@@ -326,7 +294,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
 
     fn check_certificates(&mut self, start_offset: u64) -> Result<(), ScanError> {
         let shared = self.shared.clone();
-        let (verification, end_offset) = (shared.begin_verification(), shared.get_byte_count());
+        let started_at = Timestamp::read_system_clock();
         let Range { mut start, end } = shared.certificates.find_indexes(start_offset)?;
         let record_bytes = shared.certificates.get_file().records.get_record_bytes() as u64;
         while start < end {
@@ -346,7 +314,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
             })?;
         }
         if start_offset == 0 {
-            shared.record_certificate_verification(verification, end_offset);
+            shared.record_verification(&StoredFile::Certificates, started_at, Vec::new());
         }
         Ok(())
     }
@@ -359,7 +327,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         if start_offset > offsets.start {
             return self.check_offsets(start_offset..offsets.end);
         }
-        let verification = shared.begin_verification();
+        let started_at = Timestamp::read_system_clock();
         // Table records that are written later would be unverified.
         let has_table_records = offsets.end <= shared.state.read().get_table_end_offset();
         let fingerprint = shared.segment_writer.begin_check(index)?;
@@ -373,11 +341,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
         }
         result.inspect_err(|_| shared.segment_writer.abandon_check(index))?;
         if has_table_records {
-            shared.record_verification(
-                &StoredFile::Segment(index),
-                verification,
-                vec![fingerprint],
-            );
+            shared.record_verification(&StoredFile::Segment(index), started_at, vec![fingerprint]);
         }
         Ok(())
     }

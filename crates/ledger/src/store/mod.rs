@@ -93,10 +93,6 @@ pub struct LedgerOptions {
     pub cache_bytes: u64,
     /// The memory for Bloom filters of the request index. Larger filters are read from disk.
     pub filter_cache_bytes: u64,
-    /// A short check (S1) reads the least recently verified files up to this total length.
-    pub short_check_bytes: u64,
-    /// A short check reads every file whose last verification is at least this old.
-    pub max_verification_age: std::time::Duration,
 }
 
 impl LedgerOptions {
@@ -116,8 +112,6 @@ impl Default for LedgerOptions {
             checkpoint_interval_bytes: 64 << 20,
             cache_bytes: 16 << 20,
             filter_cache_bytes: 128 << 20,
-            short_check_bytes: 1 << 30,
-            max_verification_age: std::time::Duration::from_secs(24 * 3600),
         }
     }
 }

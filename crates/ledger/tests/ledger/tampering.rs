@@ -1,6 +1,6 @@
 //! Edited segments: S1, verified reads and the offline scanner.
 
-mod short_check;
+mod verification_times;
 
 use std::fs;
 use std::path::Path;

@@ -32,8 +32,7 @@ const URGENT_BYTES_PER_S: f64 = 256e6;
 const OVERLOADED_BYTES_PER_S: f64 = 12e6;
 /// The time between two passes, so that a small ledger is not read in a loop.
 const PASS_INTERVAL: Duration = Duration::from_secs(30);
-/// The default rate completes a pass in this time. That leaves four hours for stops and growth, after
-/// which a short check would have to read the overdue files.
+/// The default rate completes a pass in this time. That leaves four hours of a day for stops and growth.
 const PASS_DURATION: Duration = Duration::from_secs(20 * 3600);
 /// The lowest default rate. It takes under 1% of a core.
 const MIN_SCRUB_BYTES_PER_S: f64 = 4e6;
@@ -148,7 +147,7 @@ impl IntegrityContext {
 
     /// Re-reads the whole ledger on the calling thread. It returns `None` after a repair or a failure.
     pub fn check_whole_ledger(&self) -> Option<CheckReport> {
-        self.check_files(URGENT_BYTES_PER_S, false).ok()?
+        self.check_files(URGENT_BYTES_PER_S).ok()?
     }
 
     /// Scrubs until the threads stop. `lost_positions` is what opening the ledger had to drop.
@@ -188,20 +187,18 @@ impl IntegrityContext {
         request: CheckRequest,
         last: Option<Reread>,
     ) -> Result<Option<Reread>, ScanError> {
-        let (CheckRequest { reread_number: number, is_short }, started_at) =
-            (request, Instant::now());
+        let (number, started_at) = (request.reread_number, Instant::now());
         if let Some(last) =
             last.filter(|last| last.number == number && started_at < last.expires_at)
         {
             let report = self.create_checker(f64::INFINITY).check_ledger(Some(&last.report))?;
             return Ok(report.map(|report| Reread { report, ..last }));
         }
-        // A finding in the vote log makes a short check read every file.
         self.check_vote_log(generation)?;
-        let Some(report) = self.check_files(f64::INFINITY, is_short)? else { return Ok(None) };
+        let Some(report) = self.check_files(f64::INFINITY)? else { return Ok(None) };
         let (CheckReport { height, read_bytes, .. }, duration) = (report, started_at.elapsed());
         if last.is_none_or(|last| last.number != number) {
-            tracing::info!(%height, read_bytes, ?duration, is_short, "the stored ledger is intact");
+            tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
         }
         // A seal needs a recent Match of all validators at once, so their repeated re-reads may
         // together take only half of the time.
@@ -210,16 +207,11 @@ impl IntegrityContext {
         Ok(Some(Reread { number, report, expires_at }))
     }
 
-    fn check_files(
-        &self,
-        bytes_per_s: f64,
-        is_short: bool,
-    ) -> Result<Option<CheckReport>, ScanError> {
+    fn check_files(&self, bytes_per_s: f64) -> Result<Option<CheckReport>, ScanError> {
         if !self.restore_identity_files()? {
             return Ok(None);
         }
-        let mut checker = self.create_checker(bytes_per_s);
-        if is_short { checker.check_unverified_files() } else { checker.check_ledger(None) }
+        self.create_checker(bytes_per_s).check_ledger(None)
     }
 
     /// Returns once the device holds the vote log, which is rewritten from memory if need be.
@@ -444,15 +436,13 @@ fn compute_default_rate(byte_count: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use kiravale_ledger::LedgerOptions;
-
     use super::*;
 
     #[test]
-    fn default_scrub_verifies_a_ledger_of_any_size_before_its_records_expire() {
+    fn default_scrub_verifies_a_ledger_of_any_size_within_a_day() {
         for byte_count in [0, 1 << 30, 300 << 30, 2500 << 30, 20_000 << 30] {
             let duration = compute_pause(byte_count, compute_default_rate(byte_count));
-            assert!(duration + PASS_INTERVAL < LedgerOptions::default().max_verification_age);
+            assert!(duration + PASS_INTERVAL < Duration::from_secs(24 * 3600));
         }
     }
 }

@@ -49,25 +49,22 @@ fn every_validator_starts_one_whole_reread_when_a_bft_epoch_begins() {
     });
 }
 
-/// S1: a set change does not hide the fault that has ended optimistic mode.
+/// S1: no earlier read counts, whatever has ended optimistic mode.
 #[test]
-fn reread_is_short_only_after_planned_stops_and_set_changes() {
+fn every_validator_rereads_after_a_planned_stop_and_after_each_set_change() {
     run_optimistic(|script| {
+        let count_rereads = |script: &Script| script.count_branch("ledger_reread");
+        let old_count = count_rereads(script);
         assert!(script.stop_node(0)?);
         script.start_node(0)?;
         script.wait_for_optimistic_mode()?;
         // Node 0 starts one in each of its two processes.
-        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
-        // The numbers of whole and of short re-reads.
-        let count_rereads = |script: &Script| {
-            let short_count = script.count_branch("ledger_reread_is_short");
-            [script.count_branch("ledger_reread") - short_count, short_count]
-        };
+        assert_eq!(count_rereads(script) - old_count, 5);
         // The first change follows a flag, the second an abort, and the third no fault.
         convict_of_double_vote(script, 0)?;
         script.run_for_ms(500)?;
-        for (set_number, expected_counts) in [(1, [4, 0]), (2, [4, 4]), (3, [0, 4])] {
-            let old_counts = count_rereads(script);
+        for (set_number, expected_count) in [(1, 4), (2, 8), (3, 4)] {
+            let old_count = count_rereads(script);
             if set_number == 2 {
                 script.inject_abort(1);
                 script.run_for_ms(500)?;
@@ -76,50 +73,8 @@ fn reread_is_short_only_after_planned_stops_and_set_changes() {
             crate::governance::pass_action(script, action, &[0])?;
             crate::governance::wait_for_set(script, &[0, 1, 2, 3], set_number)?;
             script.wait_for_optimistic_mode()?;
-            assert_eq!(
-                [0, 1].map(|it| count_rereads(script)[it] - old_counts[it]),
-                expected_counts
-            );
+            assert_eq!(count_rereads(script) - old_count, expected_count);
         }
-        Ok(())
-    });
-}
-
-#[test]
-fn flag_within_a_planned_epoch_makes_every_validator_read_its_whole_ledger() {
-    run_optimistic(|script| {
-        assert!(script.stop_node(0)?);
-        script.start_node(0)?;
-        script
-            .wait_until("all have re-read", |it| it.count_branch("ledger_reread_is_short") == 5)?;
-        let reread_count = script.count_branch("ledger_reread");
-        convict_of_double_vote(script, 1)?;
-        script.run_for_ms(500)?;
-        assert_eq!(script.count_branch("ledger_reread"), reread_count + 4);
-        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
-        Ok(())
-    });
-}
-
-/// K500: the rotation removes the flag from the chain state, and the restart from the core's memory.
-#[test]
-fn restart_after_the_rotation_of_a_flagged_key_reads_the_whole_ledger() {
-    run_optimistic(|script| {
-        drop_matches(script, |_| true);
-        assert!(script.stop_node(0)?);
-        script.start_node(0)?;
-        script
-            .wait_until("all have re-read", |it| it.count_branch("ledger_reread_is_short") == 5)?;
-        convict_of_double_vote(script, 1)?;
-        let action = script.prepare_rotation(1);
-        crate::governance::pass_action(script, action, &[0])?;
-        crate::governance::wait_for_set(script, &[0, 1, 2, 3], 1)?;
-        assert!(script.stop_node(2)?);
-        let reread_count = script.count_branch("ledger_reread");
-        script.start_node(2)?;
-        script
-            .wait_until("node 2 re-reads", |it| it.count_branch("ledger_reread") > reread_count)?;
-        assert_eq!(script.count_branch("ledger_reread_is_short"), 5);
         Ok(())
     });
 }
