@@ -153,6 +153,15 @@ impl<F: FileSystem> VoteLog<F> {
         Ok((log, Recovery::Records(collect_records(files))))
     }
 
+    /// Returns whether `directory` holds an intact log with MACs, of which `key` verifies none. It
+    /// changes no file.
+    pub fn has_other_key(file_system: F, directory: &Path, key: &StorageKey) -> io::Result<bool> {
+        let directory = LogDirectory { file_system, path: directory.to_owned() };
+        Ok(directory.read_files(key, || |_: &Bytes| false)?.is_ok_and(|files| {
+            files.iter().all(|file| file.header.version > 1) && !has_authentic_record(&files)
+        }))
+    }
+
     /// Appends one record, the concatenation of `parts`. It may stay in memory until
     /// [`VoteLog::flush`] or [`VoteLog::sync`].
     pub fn append(&mut self, parts: impl AsRef<[Bytes]>) -> io::Result<()> {

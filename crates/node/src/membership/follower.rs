@@ -152,7 +152,7 @@ mod tests {
         let ledger = ledger.unwrap();
         let core = CoreHandle::new(build_follower_status(&ledger.get_chain_state(), committee));
         let api = Api::new(ApiContext {
-            clock: Arc::new(WallClock::load(path, &StorageKey::PUBLIC, Duration::ZERO)),
+            clock: Arc::new(WallClock::load(path, &[StorageKey::PUBLIC], Duration::ZERO)),
             ledger_id: *committee.get_ledger_id(),
             membership: OwnMembership::create_receiver(committee, key),
             ledger: ledger.get_reader(),

@@ -46,7 +46,7 @@ pub fn withdraw_binary(data_directory: &Path) -> Result<bool> {
 /// Runs in the binary that is being staged, beside the running validator. It checks that this release
 /// can read the configuration, the keys and the ledger's format. Format 4 needs no side files.
 pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
-    DataDirectory::read_unlocked(data_directory)?.read_storage_key()?;
+    DataDirectory::read_unlocked(data_directory)?.read_storage_keys()?;
     Ok(check_format(&data_directory.join(DataDirectory::LEDGER_DIRECTORY))?)
 }
 

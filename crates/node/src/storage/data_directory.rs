@@ -301,8 +301,8 @@ impl DataDirectory {
         Ok(OwnKeys { secret: next_key, storage })
     }
 
-    /// Returns the storage secret, and changes no file.
-    pub(crate) fn read_storage_key(&self) -> Result<StorageKey> {
+    /// Returns the storage secret, and then that of an incomplete replacement. It changes no file.
+    pub(crate) fn read_storage_keys(&self) -> Result<Vec<StorageKey>> {
         let (committee, key) =
             (self.load_committee(), read_key_file(&self.path.join(Self::KEY_FILE))?);
         let next_key = self.find_rotated_key(&committee, &key);
@@ -310,7 +310,7 @@ impl DataDirectory {
             Some(next_key) => WrappingKeys { current: next_key, retired: Some(&key) },
             None => WrappingKeys { current: &key, retired: None },
         };
-        self.secret_file.read_secret(&committee, keys)
+        self.secret_file.read_secrets(&committee, keys)
     }
 
     /// Returns the next key if the newest set with either key has it instead of `key`. The vote log

@@ -4,6 +4,7 @@ pub mod data_directory;
 pub mod directory_guard;
 pub mod directory_lock;
 pub mod identity_files;
+mod key_check;
 pub mod key_replacement;
 pub mod ledger_thread;
 pub mod log_recovery;

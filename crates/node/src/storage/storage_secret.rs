@@ -7,16 +7,18 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{
     Disk, FileSystem, StorageKey, is_ledger_of_key, open_regular_file, read_from_device,
     replace_erasure_key,
 };
-use kiravale_types::{Committee, SecretKey};
+use kiravale_types::{Committee, PublicKey, SecretKey};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
+use crate::common::clock::replace_clock_key;
 use crate::storage::data_directory::read_next_key;
+use crate::storage::key_check::check_directory_key;
 use crate::storage::log_recovery::replace_log_key;
 
 pub(crate) const SECRET_FILE: &str = "storage-secret";
@@ -43,6 +45,8 @@ struct LoadedSecret {
     replaced_secret: Option<StorageKey>,
     /// The bytes of the file, which are none if it is absent.
     content: Vec<u8>,
+    /// The validator key with which the secret was last loaded.
+    public_key: PublicKey,
 }
 
 impl SecretFile {
@@ -57,17 +61,32 @@ impl SecretFile {
         keys: WrappingKeys,
     ) -> Result<StorageKey> {
         let mut cached = self.loaded.lock();
-        let loaded = cached.clone().map_or_else(|| self.read_file(committee, keys), Ok)?;
+        let mut loaded = cached.clone().map_or_else(|| self.read_file(committee, keys), Ok)?;
+        let public_key = keys.current.get_public_key();
+        let previous_key = std::mem::replace(&mut loaded.public_key, public_key);
+        // The key file may have been overwritten since the last load. The right key could not unwrap
+        // a secret that the wrong one has wrapped.
+        let is_rotation = keys.retired.is_some()
+            || committee.find_validator(&public_key).is_some()
+                && committee.find_member(&public_key).map(|it| it.id)
+                    == committee.find_member(&previous_key).map(|it| it.id);
+        ensure!(
+            public_key == previous_key || is_rotation,
+            "{} now holds the key {public_key}, expected {previous_key}",
+            DataDirectory::KEY_FILE
+        );
         Ok(cached.insert(self.store_secret(committee, keys.current, loaded)?).secret.clone())
     }
 
-    /// Returns what [`Self::load_secret`] would, and changes no file.
-    pub(crate) fn read_secret(
+    /// Returns what [`Self::load_secret`] would, and then the secret of an incomplete replacement. It
+    /// changes no file.
+    pub(crate) fn read_secrets(
         &self,
         committee: &Committee,
         keys: WrappingKeys,
-    ) -> Result<StorageKey> {
-        Ok(self.read_file(committee, keys)?.secret)
+    ) -> Result<Vec<StorageKey>> {
+        let LoadedSecret { secret, replaced_secret, .. } = self.read_file(committee, keys)?;
+        Ok([secret].into_iter().chain(replaced_secret).collect())
     }
 
     /// Returns the result of [`Self::load_secret`], which must have succeeded.
@@ -82,7 +101,8 @@ impl SecretFile {
         key: &SecretKey,
     ) -> Result<StorageKey> {
         let (secret, replaced_secret) = (StorageKey::generate(), Some(self.get_secret()));
-        let loaded = LoadedSecret { secret: secret.clone(), replaced_secret, content: Vec::new() };
+        let (content, public_key) = (Vec::new(), key.get_public_key());
+        let loaded = LoadedSecret { secret: secret.clone(), replaced_secret, content, public_key };
         *self.loaded.lock() = Some(self.store_secret(committee, key, loaded)?);
         Ok(secret)
     }
@@ -123,9 +143,11 @@ impl SecretFile {
             (_, retired) => (derive_key(keys.current), retired),
         };
         if secrets.is_none() {
+            check_directory_key(&self.data_path, committee, keys, !content.is_empty())?;
             content.clear();
         }
-        Ok(LoadedSecret { secret, replaced_secret, content })
+        let public_key = keys.current.get_public_key();
+        Ok(LoadedSecret { secret, replaced_secret, content, public_key })
     }
 
     /// Durably wraps `loaded` by `key`, and completes its replacement. A start after a crash repeats it.
@@ -145,6 +167,8 @@ impl SecretFile {
         if let Some(replaced) = loaded.replaced_secret.take() {
             write_file(&[&loaded.secret, &replaced])?;
             replace_log_key(&self.data_path, committee, &replaced, &loaded.secret)?;
+            replace_clock_key(&disk, &self.data_path, &replaced, &loaded.secret)
+                .context("cannot authenticate the clock's state with the new secret")?;
             let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
             // The checks report and repair the records that keep the replaced secret.
             if let Err(error) =
@@ -154,10 +178,7 @@ impl SecretFile {
             }
         } else if loaded.content.is_empty() && loaded.secret == wrapping_key {
             if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
-                tracing::error!(
-                    ?path,
-                    "the storage secret is damaged, or another key has wrapped it"
-                );
+                tracing::error!(?path, "the storage secret is damaged");
                 disk.rename_file(&path, &path.with_extension("damaged"))?;
             }
             return Ok(loaded);

@@ -82,9 +82,9 @@ impl Node {
             data_directory.to_owned(),
             DamageReporter::open(disk.clone(), data_directory)?,
         );
-        let (storage_key, offset) =
-            (directory.read_storage_key()?, directory.config.get_ledger_time_offset());
-        let clock = Arc::new(WallClock::load(data_directory, &storage_key, offset));
+        let (storage_keys, offset) =
+            (directory.read_storage_keys()?, directory.config.get_ledger_time_offset());
+        let clock = Arc::new(WallClock::load(data_directory, &storage_keys, offset));
         let mut node = Self {
             _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,
             monitor: monitor.clone(),

@@ -5,6 +5,7 @@ mod faults;
 #[cfg(feature = "fault-injection")]
 mod file_faults;
 mod fixture;
+mod refused_starts;
 #[cfg(feature = "fault-injection")]
 mod set_change;
 mod storage;

@@ -241,7 +241,7 @@ impl FakeValidator {
         let api = Api::new(ApiContext {
             clock: Arc::new(crate::common::clock::WallClock::load(
                 directory,
-                &kiravale_ledger::StorageKey::PUBLIC,
+                &[kiravale_ledger::StorageKey::PUBLIC],
                 Duration::ZERO,
             )),
             ledger_id: *fixture.committee.get_ledger_id(),

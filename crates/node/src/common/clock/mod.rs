@@ -83,10 +83,11 @@ impl ClockReading {
 }
 
 impl WallClock {
-    /// Continues the clock of `data_directory`. Without one from this boot it trusts the system clock.
+    /// Continues the clock of `data_directory`. Without one from this boot that one of `keys`
+    /// authenticates, it trusts the system clock.
     pub(crate) fn load(
         data_directory: &Path,
-        key: &StorageKey,
+        keys: &[StorageKey],
         ledger_time_offset: Duration,
     ) -> Self {
         let clock = Self {
@@ -98,7 +99,8 @@ impl WallClock {
                 .into(),
         };
         let (system_time, boot_ms) = (clock.read_system_clock(), read_boot_clock_ms());
-        *clock.filter.lock() = match load_filter(&data_directory.join(FILE_NAME), key) {
+        let path = data_directory.join(FILE_NAME);
+        *clock.filter.lock() = match keys.iter().find_map(|key| load_filter(&path, key)) {
             Some(filter) => filter.resume_at(boot_ms),
             None => StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms),
         };
@@ -182,6 +184,26 @@ impl WallClock {
         );
         time
     }
+}
+
+/// Authenticates the stored clock with `next_key` instead of `key`, so that it still holds back a step.
+/// It leaves a file that `key` does not authenticate as it is.
+pub(crate) fn replace_clock_key(
+    disk: &Disk,
+    data_directory: &Path,
+    key: &StorageKey,
+    next_key: &StorageKey,
+) -> io::Result<()> {
+    let path = data_directory.join(FILE_NAME);
+    load_filter(&path, key).map_or(Ok(()), |filter| store_filter(disk, &path, filter, next_key))
+}
+
+/// Stores a clock that holds back the last `step` of the system clock.
+#[cfg(all(test, feature = "fault-injection"))]
+pub(crate) fn store_held_step(data_directory: &Path, key: &StorageKey, step: Duration) {
+    let (time, boot_ms) = (Timestamp::read_system_clock(), read_boot_clock_ms());
+    let filter = StepFilter::new(time.0 as i64 - step.as_millis() as i64 - boot_ms, boot_ms);
+    store_filter(&Disk::default(), &data_directory.join(FILE_NAME), filter, key).unwrap();
 }
 
 pub(crate) fn read_boot_id() -> io::Result<String> {

@@ -1,4 +1,5 @@
 use std::fs;
+use std::time::Duration;
 
 use kiravale_consensus::{Record, StateRecord};
 use kiravale_ledger::{FileFault, FileOperation, Ledger, LedgerOptions, Recovery, VoteLog};
@@ -7,6 +8,7 @@ use kiravale_types::key_file::write_key_file;
 use tempfile::TempDir;
 
 use super::*;
+use crate::common::clock::{WallClock, store_held_step};
 use crate::{NodeConfig, init_data_directory, replace_storage_secret};
 
 /// A data directory with one logged record, whose next key is a validator's and whose own key is not.
@@ -117,6 +119,48 @@ fn replacement_keeps_the_log_after_a_crash_at_any_step() {
 }
 
 #[test]
+fn replacement_keeps_a_clock_step_held_back_after_a_crash_at_any_step() {
+    const STEP: Duration = Duration::from_secs(86_400);
+    let assert_step_held = |test: &PendingRotation| {
+        let path = test.directory.path();
+        let keys = DataDirectory::read_unlocked(path).unwrap().read_storage_keys().unwrap();
+        let clock = WallClock::load(path, &keys, Duration::ZERO);
+        assert!(clock.read_time().get_held_step() > STEP / 2);
+    };
+    interrupt_each_step(
+        || {
+            let test = PendingRotation::new(true);
+            store_held_step(test.directory.path(), &test.first_secret, STEP);
+            test
+        },
+        |test| {
+            let result = replace_storage_secret(test.directory.path());
+            // A start loads the clock before it completes the replacement.
+            assert_step_held(test);
+            result.is_ok()
+        },
+        |test, _, _| assert_step_held(test),
+    );
+}
+
+#[test]
+fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() {
+    let test = PendingRotation::new(true);
+    let TestConsortium { committee, validator_keys, .. } = &test.consortium;
+    let directory = DataDirectory::open(test.directory.path()).unwrap();
+    directory.load_keys(committee).unwrap();
+    let key_path = test.directory.path().join(DataDirectory::KEY_FILE);
+    for key in [&SecretKey::generate(), &validator_keys[1], &validator_keys[0]] {
+        fs::remove_file(&key_path).unwrap();
+        write_key_file(&key_path, key).unwrap();
+        let is_own_key = key.get_public_key() == validator_keys[0].get_public_key();
+        assert_eq!(directory.load_keys(committee).is_ok(), is_own_key);
+    }
+    drop(directory);
+    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+}
+
+#[test]
 fn process_keeps_its_secret_and_restores_the_file() {
     let test = PendingRotation::new(true);
     let (path, committee) = (test.directory.path().join(SECRET_FILE), &test.consortium.committee);
@@ -133,5 +177,18 @@ fn process_keeps_its_secret_and_restores_the_file() {
         .inject_fault();
     assert!(test.load_secret().is_err(), "an outage was taken for a loss");
     drop(fault);
+    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+}
+
+#[test]
+fn start_with_the_retired_key_keeps_the_secret_file() {
+    let test = PendingRotation::new(true);
+    let key_path = test.directory.path().join(DataDirectory::KEY_FILE);
+    let retired_key = fs::read(&key_path).unwrap();
+    test.load_secret().unwrap();
+    let current_key = fs::read(&key_path).unwrap();
+    fs::write(&key_path, retired_key).unwrap();
+    assert!(test.load_secret().unwrap_err().to_string().contains("belong to another key"));
+    fs::write(&key_path, current_key).unwrap();
     assert_eq!(test.load_secret().unwrap(), test.first_secret);
 }

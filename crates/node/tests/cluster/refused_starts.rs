@@ -1,0 +1,142 @@
+//! A refused start changes no file, so the next correct start votes with the old vote log.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use kiravale_consensus::{Record, StateRecord, decode_log};
+use kiravale_ledger::{Disk, UnauthenticatedLog};
+use kiravale_node::{DataDirectory, NodeConfig, replace_storage_secret};
+use kiravale_types::SecretKey;
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::key_file::write_key_file;
+
+use crate::fixture::Cluster;
+
+/// The validator whose starts are refused.
+const SUBJECT: usize = 3;
+
+/// The file `name` has `content` during a start, or is absent. The error contains `expected_text`.
+struct RefusalCase {
+    name: String,
+    content: Option<Vec<u8>>,
+    expected_text: &'static str,
+}
+
+fn build_case(name: &str, content: impl Into<Vec<u8>>, expected_text: &'static str) -> RefusalCase {
+    RefusalCase { name: name.to_owned(), content: Some(content.into()), expected_text }
+}
+
+fn build_key_case(key: &SecretKey) -> RefusalCase {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join(DataDirectory::KEY_FILE);
+    write_key_file(&path, key).unwrap();
+    build_case(DataDirectory::KEY_FILE, fs::read(path).unwrap(), "belong to another key")
+}
+
+/// Returns the files of the keys and the genesis that do not belong to the directory.
+fn list_identity_cases(cluster: &Cluster) -> Vec<RefusalCase> {
+    let TestConsortium { genesis, validator_keys, .. } = &cluster.consortium;
+    let mut other_genesis = genesis.clone();
+    other_genesis.members[0].name.push('x');
+    vec![
+        build_key_case(&SecretKey::generate()),
+        build_key_case(&validator_keys[0]),
+        build_case(DataDirectory::GENESIS_FILE, other_genesis.to_json(), "genesis.json"),
+    ]
+}
+
+/// Returns the modification time and the content of every file below `path`.
+fn read_files(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
+    let mut files = BTreeMap::new();
+    for path in fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            files.extend(read_files(&path));
+        } else {
+            let modified_at = path.metadata().unwrap().modified().unwrap();
+            files.insert(path.clone(), (modified_at, fs::read(path).unwrap()));
+        }
+    }
+    files
+}
+
+#[track_caller]
+fn assert_start_changes_no_file(cluster: &mut Cluster, label: &str, expected_text: &str) {
+    let before = read_files(&cluster.get_path(SUBJECT));
+    let result = cluster.try_start_node(SUBJECT);
+    let message = format!("{:#}", result.expect_err(label));
+    assert!(message.contains(expected_text), "{label}: {message}");
+    let after = read_files(&cluster.get_path(SUBJECT));
+    let paths = before.keys().chain(after.keys());
+    let changed_paths = Vec::from_iter(paths.filter(|&it| before.get(it) != after.get(it)));
+    assert!(changed_paths.is_empty(), "{label}: {message}: it changed {changed_paths:?}");
+}
+
+fn run_cases(cluster: &mut Cluster, cases: Vec<RefusalCase>) {
+    for RefusalCase { name, content, expected_text } in cases {
+        let path = cluster.get_path(SUBJECT).join(&name);
+        let saved_path = cluster.get_path(SUBJECT).with_file_name("saved-file");
+        let has_file = fs::rename(&path, &saved_path).is_ok();
+        if let Some(content) = content {
+            fs::write(&path, content).unwrap();
+            fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
+                .unwrap();
+        }
+        assert_start_changes_no_file(cluster, &name, expected_text);
+        let result = if has_file { fs::rename(&saved_path, &path) } else { fs::remove_file(&path) };
+        result.unwrap();
+    }
+}
+
+fn read_log_records(cluster: &Cluster) -> Vec<Record> {
+    let path = cluster.get_path(SUBJECT).join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let log = UnauthenticatedLog::read(Disk::default(), &path).unwrap().unwrap();
+    decode_log(log.records, &cluster.consortium.committee).unwrap()
+}
+
+fn start_cluster_without_subject() -> Cluster {
+    let mut cluster = Cluster::start(NodeConfig { pin_bft_mode: true, ..NodeConfig::default() });
+    // Every quorum needs the subject, so its log holds votes.
+    cluster.stop_node(0);
+    cluster.submit_records(4, 512);
+    cluster.stop_node(SUBJECT);
+    cluster
+}
+
+fn assert_subject_votes_with_its_log(mut cluster: Cluster) {
+    let earlier_records = read_log_records(&cluster);
+    cluster.start_node(SUBJECT);
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
+    cluster.stop_node(SUBJECT);
+    let records = read_log_records(&cluster);
+    assert!(records.starts_with(&earlier_records));
+    assert!(!records.contains(&Record::State(StateRecord::StateLost)));
+}
+
+#[test]
+fn start_with_a_wrong_key_or_genesis_changes_no_file() {
+    let mut cluster = start_cluster_without_subject();
+    let cases = list_identity_cases(&cluster);
+    run_cases(&mut cluster, cases);
+    replace_storage_secret(&cluster.get_path(SUBJECT)).unwrap();
+    let cases = list_identity_cases(&cluster);
+    run_cases(&mut cluster, cases);
+    fs::remove_dir_all(cluster.get_path(SUBJECT).join(DataDirectory::LEDGER_DIRECTORY)).unwrap();
+    let cases = list_identity_cases(&cluster);
+    run_cases(&mut cluster, cases);
+    assert_subject_votes_with_its_log(cluster);
+}
+
+#[test]
+fn owner_rejoins_after_the_loss_of_its_secret_file() {
+    let mut cluster = start_cluster_without_subject();
+    cluster.start_node(0);
+    let path = cluster.get_path(SUBJECT);
+    replace_storage_secret(&path).unwrap();
+    fs::write(path.join("storage-secret"), [7; 60]).unwrap();
+    cluster.start_node(SUBJECT);
+    cluster.wait_until_voting();
+    assert!(path.join("storage-secret.damaged").exists());
+}

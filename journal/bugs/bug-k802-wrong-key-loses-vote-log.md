@@ -1,0 +1,21 @@
+# K802: one start with a wrong key lost the vote log
+
+**Found by.** A model-made test. After a rotation, a deployment tool wrote the retired `validator.key` again. With the right key back,
+the validator logged `the vote log is lost`. On two of four validators, commits stopped.
+
+**Cause.** A start took a `storage-secret` that its key did not unwrap for damage, and renamed it. Nothing checked that the key was the
+directory's. The same omission let an unknown key rebuild the indexes and end the conversion of a version-1 log, let another
+validator's key replace the log, and let a running process wrap the secret by a key file that had been overwritten.
+
+**Fix.** `storage/key_check.rs` runs before any write whenever no key unwraps the file. It refuses the start if the file has content, or if the
+vote log is intact under another key and the ledger is not this key's either. A damaged or deleted file leaves the same evidence, so
+the start continues, and rejoins, if the key is in the newest set and has signed the log's last vote or identity. A running process wraps
+the secret only by its own key or that member's next one.
+
+**Not done.** Reading `storage-secret.damaged`. After a later start of 0.4.0 the log has another secret, which that file would lose again.
+
+**Cost.** A start whose ledger is missing or has another key reads the vote log once more. A replica with a damaged `storage-secret`, and a
+directory whose `ledger/` and `vote-log/` are both another validator's, need the manual step that the error names.
+
+**Tests.** `refused_starts.rs` in `crates/node/tests/cluster`, `start_with_the_retired_key_keeps_the_secret_file` and
+`key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret`.
