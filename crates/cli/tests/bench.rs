@@ -265,8 +265,8 @@ fn goodput_holds_when_validators_return_to_slow_links() {
     println!("{}", String::from_utf8_lossy(&output.stdout));
     let report: Value =
         serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["violations"].as_array().unwrap().len(), 0);
     let [goodput, offered] =
         ["goodput_tx_s", "offered_tx_s"].map(|key| report["phases"][4][key].as_f64().unwrap());
     assert!(goodput > 0.9 * offered, "goodput collapses after the return: {goodput} tx/s");
-    assert_eq!(report["violations"].as_array().unwrap().len(), 0);
 }
