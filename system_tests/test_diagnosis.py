@@ -4,7 +4,6 @@ import json
 import os
 import re
 import shutil
-import subprocess
 
 import pytest
 
@@ -22,10 +21,7 @@ def devnet(new_devnet: Devnet) -> Devnet:
 @pytest.fixture
 def mount_shell() -> list[str]:
     """A shell whose mounts end with it."""
-    command = ["unshare", "--map-root-user", "--mount", "bash", "-euc"]
-    if subprocess.call([*command, "true"]) != 0:
-        pytest.skip("this host does not allow a mount namespace")
-    return command
+    return ["unshare", "--map-root-user", "--mount", "bash", "-euc"]
 
 
 def test_doctor_finds_a_deleted_vote_log_and_an_exposed_next_key(devnet: Devnet) -> None:
@@ -76,7 +72,6 @@ def test_init_resumes_after_a_full_disk(devnet: Devnet, mount_shell: list[str]) 
     assert devnet.run_command(*mount_shell, script).count("Initialized") == 5
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the owner of a file")
 def test_restore_refuses_the_directory_of_another_user(devnet: Devnet) -> None:
     path = devnet.stop_devnet_validator(3)
     devnet.run_script(f"kiravale backup --data-directory {path} --output backup")

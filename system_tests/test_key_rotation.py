@@ -1,7 +1,6 @@
 """Rotations that a validator misses, or whose key file it cannot replace."""
 
 import shutil
-import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -34,8 +33,6 @@ def test_a_validator_returns_after_all_peers_rotated_their_keys(new_devnet: Devn
 
 def test_a_key_that_is_a_read_only_mount_can_be_rotated(new_devnet: Devnet) -> None:
     devnet, namespace = new_devnet, ("unshare", "--map-root-user", "--mount")
-    if subprocess.call([*namespace, "true"]) != 0:
-        pytest.skip("this host does not allow a mount namespace")
     path = devnet.stop_devnet_validator(3) / "validator.key"
     script = f'mount --bind -o ro {path} {path} && exec "$0" "$@" 2> >(tee -a validator.log)'
     prefix = (*namespace, "bash", "-c", script)

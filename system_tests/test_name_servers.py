@@ -10,8 +10,6 @@ import sys
 import threading
 from pathlib import Path
 
-import pytest
-
 from system_tests.consortium import Consortium
 from system_tests.examples import read_examples
 from system_tests.support import REPOSITORY, TIMEOUT_S
@@ -24,8 +22,6 @@ ADDRESS_QUESTION_SUFFIX = b"\0\1\0\1"
 
 def test_validators_and_commands_survive_a_silent_name_server(tmp_path: Path) -> None:
     prefix = ["unshare", "--map-root-user", "--mount", "--net"]
-    if subprocess.call([*prefix, "true"]) != 0:
-        pytest.skip("this host does not allow a network namespace")
     subprocess.run([*prefix, sys.executable, "-m", __name__, tmp_path], cwd=REPOSITORY, check=True)
 
 

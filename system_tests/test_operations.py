@@ -29,8 +29,6 @@ def devnet(new_devnet: Devnet) -> Devnet:
 def test_init_backup_and_restore_work_on_new_volumes(devnet: Devnet, layout: str) -> None:
     # The mounts exist only in the namespace of the script.
     prefix = ["unshare", "--map-root-user", "--mount"] if layout == "mount" else []
-    if subprocess.call([*prefix, "true"]) != 0:
-        pytest.skip("this host does not allow a mount namespace")
     old_path = devnet.stop_devnet_validator(3)
     script = f"""
         add_volume() {{ {VOLUME_COMMANDS[layout]}; mkdir -m 700 "$1/lost+found"; }}
@@ -92,7 +90,6 @@ def test_a_validator_votes_on_a_processor_without_extensions(devnet: Devnet) -> 
             devnet.run_script(f"({rows}) | {' '.join(prefix)} {command}")
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can list the open files of a validator")
 def test_clients_cannot_use_up_the_file_descriptors(devnet: Devnet) -> None:
     path = devnet.stop_devnet_validator(3)
     prefix = ("prlimit", "--nofile=256")

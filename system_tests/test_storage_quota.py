@@ -14,8 +14,6 @@ VOLUME_SIZE = "256m"
 
 
 def test_one_client_key_cannot_fill_the_disks(tmp_path: Path) -> None:
-    if subprocess.call([*NAMESPACE_COMMAND, "true"]) != 0:
-        pytest.skip("this host does not allow a mount namespace")
     devnet = Devnet(tmp_path)
     rows = (f"payment_release,LC-{index},{'x' * PAYLOAD_BYTES}\n" for index in range(ROW_COUNT))
     (tmp_path / "rows.csv").write_text("kind,trade_id,payload\n" + "".join(rows))
