@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from system_tests.postgresql import Database, run_database
 from system_tests.support import Devnet
 
 
@@ -21,3 +22,9 @@ def devnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Devnet]:
 def new_devnet(tmp_path: Path) -> Iterator[Devnet]:
     """A devnet for one test, which may stop its validators."""
     yield from run_devnet(tmp_path)
+
+
+@pytest.fixture
+def database() -> Iterator[Database]:
+    with run_database() as database:
+        yield database

@@ -26,6 +26,14 @@ class Database:
     def count_rows(self, source: str) -> int:
         return int(self.run_query(f"SELECT count(*) FROM {source}"))
 
+    def create_dump(self) -> bytes:
+        return subprocess.check_output(["pg_dump", "--format=custom", self.url], timeout=TIMEOUT_S)
+
+    def restore_dump(self, dump: bytes) -> None:
+        """Open connections survive it."""
+        command = ["pg_restore", "--clean", "--single-transaction", f"--dbname={self.url}"]
+        subprocess.run(command, input=dump, check=True, timeout=TIMEOUT_S)
+
 
 @contextmanager
 def run_database() -> Iterator[Database]:

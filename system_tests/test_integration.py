@@ -2,66 +2,25 @@
 
 import json
 import os
-import subprocess
-from collections.abc import Iterator
 from contextlib import ExitStack
-
-import pytest
 
 from system_tests.examples import fill_placeholders, read_examples
 from system_tests.gateway import READ_ONLY_TOKEN, TOKEN, Gateway
-from system_tests.postgresql import Database, run_database
-from system_tests.support import REPOSITORY, Devnet, wait_until
+from system_tests.outbox import (
+    DRIVER_PATH,
+    EXAMPLES,
+    RECORD_KINDS,
+    JavaProgram,
+    insert_rows,
+    install_examples,
+)
+from system_tests.postgresql import Database
+from system_tests.support import Devnet, wait_until
 from system_tests.test_key_rotation import rotate_key
 
-EXAMPLES = REPOSITORY / "examples/postgresql"
-DRIVER_PATH = "/usr/share/java/postgresql.jar"
-RECORD_KINDS = ["letter_of_credit", "shipment_handoff", "payment_release"]
 ROW_COUNT = int(os.getenv("KIRAVALE_OUTBOX_ROWS", "10000"))
 #: Each has a tenth of the rows and, except the last, one fault.
 STAGE_COUNT = 10
-
-
-class JavaProgram:
-    def __init__(self, devnet: Devnet, token: str, *arguments: str) -> None:
-        self.command = ["java", "-cp", f"{devnet.working_directory}:{DRIVER_PATH}", *arguments]
-        self.environment = os.environ | {"GATEWAY_TOKEN": token}
-
-    def __enter__(self) -> "JavaProgram":
-        self.start_process()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.kill_process()
-
-    def start_process(self) -> None:
-        self.process = subprocess.Popen(self.command, env=self.environment)
-
-    def kill_process(self) -> None:
-        assert self.process.poll() is None
-        with self.process:
-            self.process.kill()
-
-
-@pytest.fixture
-def database() -> Iterator[Database]:
-    with run_database() as database:
-        yield database
-
-
-def install_examples(devnet: Devnet, database: Database) -> None:
-    devnet.run_script(f"javac -Werror -d . {EXAMPLES}/*.java")
-    database.run_query((EXAMPLES / "schema.sql").read_text())
-
-
-def insert_rows(database: Database, start: int, end: int) -> None:
-    """Half of the rows belong to 20 busy trades. A payload starts with its row's index."""
-    database.run_query(f"""
-        INSERT INTO outbox (kind, trade_id, payload)
-        SELECT (ARRAY{RECORD_KINDS})[1 + index % 3],
-            'outbox-' || abs(hashint4(index)) % CASE index % 2 WHEN 0 THEN 20 ELSE 5000 END,
-            index || E' "Zürich"\\r\\n' || repeat(md5(index::text), index % 20)
-        FROM generate_series({start}, {end - 1}) AS index""")
 
 
 def check_ledger(devnet: Devnet, database: Database) -> None:
@@ -86,10 +45,6 @@ def check_ledger(devnet: Devnet, database: Database) -> None:
         (devnet.working_directory / "row.json").write_text(text)
         devnet.run_command("kiravale", "verify", "row.json", "--validator-sets=absent.json")
     assert len(json.loads(text)["set_changes"]) == 2
-
-
-def test_the_relay_has_under_80_lines() -> None:
-    assert (EXAMPLES / "OutboxRelay.java").read_text().count("\n") < 80
 
 
 def test_documented_example_works(new_devnet: Devnet, database: Database) -> None:

@@ -9,7 +9,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from typing import Any
 
 import pytest
@@ -27,6 +27,7 @@ http {{
     fastcgi_temp_path {port}-3; uwsgi_temp_path {port}-4; scgi_temp_path {port}-5;
     proxy_read_timeout {timeout_s}s;
     server {{ listen 127.0.0.1:{port}; {upstream} }}
+    {server_group}
 }}
 """
 HAPROXY_CONFIG = """
@@ -44,24 +45,36 @@ DOCUMENT = base64.b64encode(bytes(256 << 10)).decode()
 
 
 @contextmanager
+def run_proxy(devnet: Devnet, config: str, **settings: str) -> Iterator[Endpoint]:
+    directory, port = devnet.working_directory, find_free_port()
+    path = directory / f"{port}.conf"
+    path.write_text(config.format(port=port, timeout_s=IDLE_TIMEOUT_S, **settings))
+    nginx_command = ["nginx", "-p", str(directory), "-e", "stderr", "-c"]
+    command = nginx_command if config == NGINX_CONFIG else ["haproxy", "-db", "-f"]
+    with subprocess.Popen([*command, path], cwd=directory) as process:
+        try:
+            wait_until(lambda: is_listening(port))
+            yield Endpoint(port)
+        finally:
+            process.kill()
+
+
+@contextmanager
 def run_proxies(
     devnet: Devnet, nginx_upstream: str, haproxy_upstream: str
 ) -> Iterator[list[Endpoint]]:
-    endpoints, directory = [], devnet.working_directory
-    with ExitStack() as stack:
-        for command, config, upstream in [
-            (["nginx", "-p", str(directory), "-e", "stderr", "-c"], NGINX_CONFIG, nginx_upstream),
-            (["haproxy", "-db", "-f"], HAPROXY_CONFIG, haproxy_upstream),
-        ]:
-            port = find_free_port()
-            path = directory / f"{port}.conf"
-            path.write_text(config.format(port=port, timeout_s=IDLE_TIMEOUT_S, upstream=upstream))
-            stack.callback(
-                stack.enter_context(subprocess.Popen([*command, path], cwd=directory)).kill
-            )
-            endpoints.append(Endpoint(port))
-            wait_until(lambda: is_listening(endpoints[-1].port))
-        yield endpoints
+    with (
+        run_proxy(devnet, NGINX_CONFIG, upstream=nginx_upstream, server_group="") as nginx,
+        run_proxy(devnet, HAPROXY_CONFIG, upstream=haproxy_upstream) as haproxy,
+    ):
+        yield [nginx, haproxy]
+
+
+def run_balancer(devnet: Devnet, gateways: list[Gateway]) -> AbstractContextManager[Endpoint]:
+    servers = "".join(f"server 127.0.0.1:{it.port}; " for it in gateways)
+    location = "location / { proxy_pass http://gateways; }"
+    group = f"upstream gateways {{ {servers}}}"
+    return run_proxy(devnet, NGINX_CONFIG, upstream=location, server_group=group)
 
 
 @pytest.fixture(scope="module")

@@ -13,7 +13,8 @@ CREATE TABLE outbox (
     error text
 );
 CREATE SEQUENCE outbox_ids OWNED BY outbox.id;
-CREATE INDEX ON outbox (id) WHERE position IS NULL;
+CREATE INDEX ON outbox (trade_id, id) WHERE position IS NULL;
+CREATE INDEX ON outbox (request_id);
 CREATE INDEX ON outbox (trade_id) WHERE error IS NOT NULL;
 
 -- The last row of each trade.
@@ -30,11 +31,22 @@ BEGIN
 END $$;
 CREATE TRIGGER link_outbox_row BEFORE INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION link_outbox_row();
 
+-- A row whose id was in conflict gets a new one, which its successor must name.
+CREATE FUNCTION relink_outbox_row() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE outbox_trades SET request_id = NEW.request_id WHERE trade_id = OLD.trade_id AND request_id = OLD.request_id;
+    UPDATE outbox SET predecessor_id = NEW.request_id
+        WHERE trade_id = OLD.trade_id AND id > OLD.id AND position IS NULL AND predecessor_id = OLD.request_id;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER relink_outbox_row AFTER UPDATE OF request_id ON outbox FOR EACH ROW EXECUTE FUNCTION relink_outbox_row();
+
 CREATE TABLE mirror (
     position bigint PRIMARY KEY,
     recorded_at timestamptz NOT NULL,
     request_id uuid NOT NULL,
     kind text NOT NULL,
     trade_id text NOT NULL,
-    payload bytea NOT NULL
+    -- Null if it is encrypted, and the gateway cannot decrypt it.
+    payload bytea
 );
