@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_types::{CertifiedHead, Committee, Height};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::certificate_file::CertificateFile;
 use super::layout::{CERTIFICATE_FILE, has_outdated_indexes, ignore_damage};
@@ -34,7 +34,8 @@ pub struct StoredHead {
 pub struct Certificates {
     pub sparse_file: SparseFile,
     interval_bytes: u64,
-    erasure_key: ErasureKey,
+    /// It is locked after `writer`.
+    erasure_key: RwLock<ErasureKey>,
     /// The number of sparse records that were durable at the checkpoint that recovery loaded.
     checkpoint_count: u64,
     /// `None` until recovery ends.
@@ -137,23 +138,44 @@ pub fn replace_erasure_key(
     let path = directory.join(CERTIFICATE_FILE);
     let reader = CertificateFile::open_read_only(&path, committee)?;
     let writer = CertificateFile::open(&Disk::default(), &path, committee)?;
-    for index in reader.records.skip_holes(0..reader.records.count_records()?) {
-        if reader.read_head(index)?.is_some() {
-            continue;
-        }
-        let record = reader.records.read_from_device(index..index + 1)?;
-        for build_record in [ErasureKey::build_erased_record, ErasureKey::build_placeholder] {
-            if record == build_record(&key, &reader, index) {
-                writer.write_record(index, &build_record(&next_key, &reader, index))?;
-            }
-        }
+    key.convert_records(&next_key, &reader, &writer, list_headless_indexes(&reader, || Ok(()))?)
+}
+
+/// Returns the indexes of the records that hold no certificate. An error of `handle_step` ends it.
+fn list_headless_indexes(
+    file: &CertificateFile,
+    handle_step: impl Fn() -> io::Result<()>,
+) -> io::Result<Vec<u64>> {
+    let mut indexes = Vec::new();
+    for index in file.records.skip_holes(0..file.records.count_records()?) {
+        handle_step()?;
+        indexes.extend(file.read_head(index)?.is_none().then_some(index));
     }
-    writer.sync_data()
+    Ok(indexes)
 }
 
 impl ErasureKey {
     fn new(key: &StorageKey) -> Self {
         Self(key.derive_key("kiravale/erased-certificate/v2", &()))
+    }
+
+    /// Durably authenticates with `next_key` the records at `indexes` that this key authenticates.
+    fn convert_records(
+        &self,
+        next_key: &Self,
+        reader: &CertificateFile,
+        writer: &CertificateFile,
+        indexes: Vec<u64>,
+    ) -> io::Result<()> {
+        for index in indexes {
+            let record = reader.records.read_from_device(index..index + 1)?;
+            for build_record in [Self::build_erased_record, Self::build_placeholder] {
+                if record == build_record(self, reader, index) {
+                    writer.write_record(index, &build_record(next_key, reader, index))?;
+                }
+            }
+        }
+        writer.sync_data()
     }
 
     /// No [`StoredHead`] decodes from it.
@@ -228,10 +250,25 @@ impl Certificates {
         Ok(Self {
             sparse_file: SparseFile(CertificateFile::open(&options.disk, &path, committee)?.into()),
             interval_bytes: options.certificate_interval_bytes,
-            erasure_key: ErasureKey::new(&options.key),
+            erasure_key: ErasureKey::new(&options.key).into(),
             checkpoint_count,
             writer: Mutex::new(None),
         })
+    }
+
+    /// Like [`replace_erasure_key`], for an open ledger. The caller holds `repair_lock`.
+    pub fn replace_key(
+        &self,
+        next_key: &StorageKey,
+        handle_step: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (file, next_key) = (self.get_file(), ErasureKey::new(next_key));
+        let indexes = list_headless_indexes(file, &handle_step)?;
+        handle_step()?;
+        let mut key = self.erasure_key.write();
+        key.convert_records(&next_key, file, file, indexes)?;
+        *key = next_key;
+        Ok(())
     }
 
     pub fn get_file(&self) -> &CertificateFile {
@@ -357,13 +394,15 @@ impl Certificates {
         let (file, (_, max_offset)) = (&self.sparse_file.0, self.get_sparse_end());
         let previous = self.sparse_file.iter_valid(0..indexes.start).next_back().transpose()?;
         let mut previous = previous.map(|(index, stored)| (index, stored.end_offset));
+        // The records and their key change together.
+        let key = self.erasure_key.read();
         let bytes = file.records.read_from_device(indexes.clone())?;
         let mut records = bytes.chunks(file.records.get_record_bytes());
         for index in indexes {
             let record = records.next().unwrap_or_default();
             let (previous_index, offset) = previous.unwrap_or((index, 0));
             let stored = match file.read_head(index)? {
-                None if record == self.build_erased_record(index) => continue,
+                None if record == key.build_erased_record(file, index) => continue,
                 Some(stored) if file.is_head_on_device(index, record, &stored)? => Some(stored),
                 _ => None,
             };
@@ -377,7 +416,7 @@ impl Certificates {
                     }));
                 }
                 None => {
-                    let is_placeholder = record == self.build_placeholder(index);
+                    let is_placeholder = record == key.build_placeholder(file, index);
                     return Ok(Some(InvalidRecords {
                         indexes: index..index + 1,
                         offset,
@@ -529,11 +568,11 @@ impl Certificates {
     }
 
     fn build_erased_record(&self, index: u64) -> Vec<u8> {
-        self.erasure_key.build_erased_record(&self.sparse_file.0, index)
+        self.erasure_key.read().build_erased_record(&self.sparse_file.0, index)
     }
 
     fn build_placeholder(&self, index: u64) -> Vec<u8> {
-        self.erasure_key.build_placeholder(&self.sparse_file.0, index)
+        self.erasure_key.read().build_placeholder(&self.sparse_file.0, index)
     }
 
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {

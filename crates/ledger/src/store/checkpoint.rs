@@ -177,6 +177,11 @@ impl Catalog {
         }
     }
 
+    /// Makes closing the ledger wait for `thread`.
+    pub fn add_thread(&mut self, thread: JoinHandle<()>) {
+        self.merge_threads.push(thread);
+    }
+
     fn allocate_run_id(&mut self) -> u64 {
         self.next_run_id += 1;
         self.next_run_id - 1
@@ -244,8 +249,38 @@ impl Shared {
     pub fn restore_checkpoint_file(&self) -> io::Result<Option<PathBuf>> {
         let catalog = self.catalog.lock();
         self.check_usable()?;
-        let content = catalog.checkpoint.encode_file(&self.options.key);
+        let content = catalog.checkpoint.encode_file(&self.get_key());
         restore_file(&self.options.disk, self.directory.join(CHECKPOINT_FILE), &content)
+    }
+
+    /// Durably authenticates the checkpoint with `key`, which the manifest then uses too.
+    pub fn replace_checkpoint_key(&self, key: &StorageKey) -> io::Result<()> {
+        let mut catalog = self.catalog.lock();
+        *self.key.write() = key.clone();
+        let checkpoint = catalog.checkpoint.clone();
+        self.store_checkpoint(&mut catalog, checkpoint)
+    }
+
+    /// Returns whether every run has `key`. One that is being written may have another.
+    pub fn has_only_runs_of_key(&self, key: &StorageKey) -> bool {
+        let (catalog, state) = (self.catalog.lock(), self.state.read());
+        catalog.merging_tiers.is_empty()
+            && state.frozen.is_none()
+            && state.runs.iter().all(|run| run.key == *key)
+    }
+
+    /// Replaces one run that lacks `key` by a copy. It returns `false` if each such run's tier is merging.
+    pub fn rewrite_run_of_other_key(self: &Arc<Self>, key: &StorageKey) -> io::Result<bool> {
+        let mut catalog = self.catalog.lock();
+        let is_due =
+            |run: &&Arc<Run>| run.key != *key && !catalog.merging_tiers.contains(&get_tier(run));
+        let Some(run) = self.state.read().runs.iter().find(is_due).cloned() else {
+            return Ok(false);
+        };
+        catalog.merging_tiers.push(get_tier(&run));
+        let id = catalog.allocate_run_id();
+        drop(catalog);
+        self.merge_runs(id, &[run]).map(|()| true)
     }
 
     /// Stops the writer and makes the next open rebuild the derived files.
@@ -288,7 +323,7 @@ impl Shared {
     fn store_checkpoint(&self, catalog: &mut Catalog, checkpoint: Checkpoint) -> io::Result<()> {
         self.check_usable()?;
         let (path, content) =
-            (self.directory.join(CHECKPOINT_FILE), checkpoint.encode_file(&self.options.key));
+            (self.directory.join(CHECKPOINT_FILE), checkpoint.encode_file(&self.get_key()));
         self.options
             .disk
             .replace_file(&path, &content)
@@ -320,7 +355,7 @@ impl Shared {
         let tier = get_tier(&inputs[0]);
         let handle_step = || {
             let run_count = self.state.read().runs.iter().filter(|it| get_tier(it) == tier).count();
-            if run_count < BACKLOG_RUN_COUNT {
+            if run_count < BACKLOG_RUN_COUNT && !self.is_replacing_key() {
                 thread::sleep(Duration::from_secs_f64(
                     MERGE_STEP_KEY_COUNT as f64 / MERGE_KEYS_PER_S,
                 ));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::index::Run;
-use super::layout::{self, is_damage};
+use super::layout::is_damage;
 use super::shared::Shared;
 use super::verification::IndexRun;
 
@@ -132,7 +132,7 @@ impl Shared {
         self.release_certificates()?;
         let table_header = || self.state.read().active.records.parent;
         let restored_paths = [
-            layout::restore_format(&self.directory, &self.get_committee(), &self.options)?,
+            self.restore_format_file()?,
             self.restore_manifest()?,
             self.restore_checkpoint_file()?,
             self.restore_set_history()?,

@@ -35,7 +35,7 @@ pub struct Ledger {
 
 /// Syncs a [`Ledger`] from any thread, without blocking its appends.
 #[derive(Debug, Clone)]
-pub struct LedgerSyncer(Arc<Shared>);
+pub struct LedgerSyncer(pub(super) Arc<Shared>);
 
 impl Ledger {
     /// Opens or creates the ledger in `directory`. It recovers to the last intact certified block,
@@ -262,6 +262,7 @@ impl Ledger {
 impl Drop for Ledger {
     fn drop(&mut self) {
         self.appender.wait_for_checkpoint();
+        self.shared.wait_for_key_replacement();
         // After an error the manifest stays open, which is true.
         if self.get_syncer().is_height_confirmed() {
             _ = self.shared.sync_final_head();

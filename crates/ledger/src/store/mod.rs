@@ -24,6 +24,7 @@ mod fingerprints;
 mod growth;
 mod index;
 mod integrity;
+mod key_replacement;
 mod layout;
 mod ledger;
 mod long_commit;

@@ -229,13 +229,16 @@ impl Recovery<'_> {
         let run_directory = RunDirectory {
             disk: options.disk.clone(),
             path: index_directory,
-            key: options.key.clone(),
+            key: RwLock::new(options.key.clone()),
             hasher: checkpoint.hasher,
             // Tiers shrink geometrically, so all runs up to one size total a few times that size.
             max_resident_filter_bytes: options.filter_cache_bytes / MERGE_WIDTH as u64,
         };
         run_directory.remove_other_runs(&checkpoint.runs)?;
-        let runs = checkpoint.runs.iter().map(|&run| run_directory.open_run(run).map(Arc::new));
+        let runs = checkpoint
+            .runs
+            .iter()
+            .map(|&run| run_directory.open_run(run, options.key.clone()).map(Arc::new));
         let runs: Arc<[_]> = runs.collect::<io::Result<_>>()?;
         let head_time = target.map_or(Timestamp(0), |target| target.head.header.timestamp);
         let start = ScanStart { offset, parent: header, frontier };
@@ -255,6 +258,7 @@ impl Recovery<'_> {
         let shared = Shared {
             directory: directory.to_path_buf(),
             options: options.clone(),
+            key: RwLock::new(options.key.clone()),
             committee: RwLock::new(committee.clone()),
             segment_writer: SegmentWriter::new(
                 segments.clone(),

@@ -29,12 +29,15 @@ use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::verification::VerificationTable;
-use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions};
+use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, StorageKey};
 
 #[derive(Debug)]
 pub struct Shared {
     pub directory: PathBuf,
+    /// Its `key` is that of the opening, and [`Shared::get_key`] the current one.
     pub options: LedgerOptions,
+    /// It changes under `repair_lock` and `catalog`.
+    pub key: RwLock<StorageKey>,
     /// The newest known set. It changes before a block of that set is appended, so it verifies every
     /// certificate that was read before it.
     pub committee: RwLock<Arc<Committee>>,

@@ -76,7 +76,7 @@ impl Content {
     pub fn load_file(directory: &Path, options: &LedgerOptions) -> Self {
         let load_content = || {
             let path = directory.join(VERIFICATION_FILE);
-            let Some(bytes) = read_authentic_file(&path, &derive_key(options))? else {
+            let Some(bytes) = read_authentic_file(&path, &derive_key(&options.key))? else {
                 return Ok(Self::default());
             };
             io::Result::Ok(decode(&bytes)?)
@@ -165,7 +165,7 @@ impl Shared {
             return Ok(());
         }
         let mut bytes = encode(&content);
-        derive_key(&self.options).append_mac(&mut bytes, 0, 0);
+        derive_key(&self.get_key()).append_mac(&mut bytes, 0, 0);
         self.options.disk.replace_file(&self.directory.join(VERIFICATION_FILE), &bytes)
     }
 
@@ -191,6 +191,6 @@ impl Shared {
     }
 }
 
-fn derive_key(options: &LedgerOptions) -> StorageKey {
-    options.key.derive_key("kiravale/verification-table/v5", &())
+fn derive_key(key: &StorageKey) -> StorageKey {
+    key.derive_key("kiravale/verification-table/v5", &())
 }

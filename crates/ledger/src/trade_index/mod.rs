@@ -30,8 +30,8 @@ const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 pub struct TradeIndex {
     directory: PathBuf,
     disk: Disk,
-    /// The source of the keys of the runs' MACs.
-    key: StorageKey,
+    /// The source of the keys of new runs' MACs.
+    key: RwLock<StorageKey>,
     max_recent_count: usize,
     state: RwLock<State>,
     /// Held while the index is changed.
@@ -92,7 +92,7 @@ impl TradeIndex {
         Ok(Self {
             directory,
             disk: Disk::default(),
-            key,
+            key: RwLock::new(key),
             max_recent_count,
             state,
             write_lock: Mutex::default(),
@@ -138,7 +138,7 @@ impl TradeIndex {
             &self.disk,
             &self.directory,
             positions,
-            &self.key,
+            &self.get_storage_key(),
             records.into_iter().map(Ok),
         )?;
         let mut state = self.state.write();
@@ -155,6 +155,34 @@ impl TradeIndex {
             self.merge_inputs(&inputs)?;
         }
         Ok(())
+    }
+
+    /// Makes `key` that of new runs. [`TradeIndex::rewrite_run_of_other_key`] converts the others, and
+    /// opening the index with `key` deletes those that remain.
+    pub fn replace_key(&self, key: &StorageKey) {
+        *self.key.write() = key.clone();
+    }
+
+    /// Authenticates one more run with the current key, and returns `false` if there was none to do.
+    /// Queries continue meanwhile. A failure empties the index, and damage is recorded in `damage_log`.
+    pub fn rewrite_run_of_other_key(&self, damage_log: &DamageLog) -> io::Result<bool> {
+        let (_merge_guard, guard) = (self.merge_lock.lock(), self.write_lock.lock());
+        let (key, runs) = (self.get_storage_key(), self.state.read().runs.clone());
+        let Some((index, run)) = runs.iter().find_position(|run| !run.has_storage_key(&key)) else {
+            return Ok(false);
+        };
+        let output = run.iter_from((0, 0)).and_then(|records| {
+            Run::create(&self.disk, &self.directory, run.positions.clone(), &key, records)
+        });
+        let result = output.map(|output| self.state.write().runs[index] = Arc::new(output));
+        drop(guard);
+        match result {
+            Ok(()) => Ok(true),
+            Err(error) if is_damage(&error) => {
+                self.handle_damage(run, &error, damage_log).map(|()| false)
+            }
+            Err(error) => self.clear_entries().and(Err(error)),
+        }
     }
 
     /// Returns, in order, the first `max_count` of `positions` whose key has the hash of
@@ -224,7 +252,8 @@ impl TradeIndex {
         error: &io::Error,
         damage_log: &DamageLog,
     ) -> io::Result<()> {
-        // A merge retires its inputs before it deletes their files.
+        // A merge retires its inputs before it deletes their files, and a rewrite under this lock.
+        drop(self.write_lock.lock());
         if !self.state.read().runs.iter().any(|current| Arc::ptr_eq(current, run)) {
             return Ok(());
         }
@@ -239,6 +268,10 @@ impl TradeIndex {
         let _guard = self.write_lock.lock();
         let runs = std::mem::take(&mut *self.state.write()).runs;
         runs.iter().try_for_each(|run| self.disk.remove_file(&run.path))
+    }
+
+    fn get_storage_key(&self) -> StorageKey {
+        self.key.read().clone()
     }
 
     /// Returns the first consecutive runs that have similar sizes.
@@ -257,7 +290,8 @@ impl TradeIndex {
         // An error sorts first, and ends the merge.
         let records =
             sources.into_iter().kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok());
-        let output = Run::create(&self.disk, &self.directory, positions, &self.key, records)?;
+        let output =
+            Run::create(&self.disk, &self.directory, positions, &self.get_storage_key(), records)?;
         let _guard = self.write_lock.lock();
         let first_index = self.state.read().runs.iter().position(|it| Arc::ptr_eq(it, &inputs[0]));
         // The index may have been emptied meanwhile.

@@ -10,7 +10,7 @@ use crate::repair::repair_ledger;
 use crate::support::*;
 
 const CHECKPOINT_DOMAIN: &str = "kiravale/ledger-checkpoint/v4";
-const CERTIFICATE_RECORD_BYTES: usize = 4449;
+pub const CERTIFICATE_RECORD_BYTES: usize = 4449;
 
 #[test]
 fn authentic_checkpoint_that_omits_a_run_is_rebuilt() {

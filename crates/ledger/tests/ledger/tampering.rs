@@ -1,5 +1,6 @@
 //! Edited segments: S1, verified reads and the offline scanner.
 
+mod key_replacement;
 mod verification_times;
 
 use std::fs;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use kiravale_types::{Position, RequestId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use siphasher::sip::SipHasher13;
 
 use super::streams::StreamRecord;
@@ -79,7 +79,8 @@ pub trait RunRecord: Copy + BorshSerialize + BorshDeserialize {
 pub struct RunDirectory {
     pub disk: Disk,
     pub path: PathBuf,
-    pub key: StorageKey,
+    /// The key of new runs.
+    pub key: RwLock<StorageKey>,
     pub hasher: KeyHasher,
     /// Filters up to this size stay in memory.
     pub max_resident_filter_bytes: u64,
@@ -88,6 +89,8 @@ pub struct RunDirectory {
 #[derive(Debug)]
 pub struct Run {
     pub descriptor: RunDescriptor,
+    /// The source of the keys of its MACs.
+    pub key: StorageKey,
     pages: RecordFile,
     filter: RecordFile,
     resident_filter: Option<Vec<FilterBlock>>,
@@ -130,8 +133,12 @@ impl KeyHasher {
 }
 
 impl RunDirectory {
-    pub fn open_run(&self, descriptor: RunDescriptor) -> io::Result<Run> {
-        let [pages, filter] = self.open_files(&descriptor, RecordFile::open_read_only)?;
+    pub fn get_key(&self) -> StorageKey {
+        self.key.read().clone()
+    }
+
+    pub fn open_run(&self, descriptor: RunDescriptor, key: StorageKey) -> io::Result<Run> {
+        let [pages, filter] = self.open_files(&descriptor, &key, RecordFile::open_read_only)?;
         let bucket_count = descriptor.get_bucket_count();
         if (pages.count_records()?, filter.count_records()?)
             != (descriptor.page_count, bucket_count)
@@ -143,7 +150,7 @@ impl RunDirectory {
         let is_resident = filter_bytes <= self.max_resident_filter_bytes;
         let resident_filter =
             is_resident.then(|| filter.read_values(0..bucket_count)).transpose()?;
-        Ok(Run { descriptor, pages, filter, resident_filter, fingerprints })
+        Ok(Run { descriptor, key, pages, filter, resident_filter, fingerprints })
     }
 
     /// Durably writes the keys of `memtable`, which has at least one, as run `id`.
@@ -248,10 +255,11 @@ impl RunDirectory {
     fn open_files(
         &self,
         RunDescriptor { id, nonce, kind, .. }: &RunDescriptor,
+        key: &StorageKey,
         open: impl Fn(&Path, usize) -> io::Result<RecordFile>,
     ) -> io::Result<[RecordFile; 2]> {
         let open_file = |extension, content_bytes| {
-            let key = self.key.derive_key("kiravale/request-index/v2", &(nonce, extension));
+            let key = key.derive_key("kiravale/request-index/v2", &(nonce, extension));
             open(&self.get_path(*id, extension), content_bytes).map(|file| file.with_key(key))
         };
         Ok([
@@ -272,8 +280,9 @@ impl RunDirectory {
     ) -> io::Result<Run> {
         let mut descriptor =
             RunDescriptor { id, key_count, page_count: 0, nonce: rand::random(), kind };
-        let [page_file, filter_file] =
-            self.open_files(&descriptor, |path, size| RecordFile::open(&self.disk, path, size))?;
+        let key = self.get_key();
+        let [page_file, filter_file] = self
+            .open_files(&descriptor, &key, |path, size| RecordFile::open(&self.disk, path, size))?;
         let (mut pages, mut filter) = (page_file.new_writer(0), filter_file.new_writer(0));
         let (mut page, mut block) = (Vec::new(), FilterBlock::EMPTY);
         // Writes the blocks and pages before `bucket`, and a page that is full.
@@ -304,7 +313,7 @@ impl RunDirectory {
         page_file.sync_data()?;
         filter_file.sync_data()?;
         self.disk.sync_directory(&self.path)?;
-        self.open_run(descriptor)
+        self.open_run(descriptor, key)
     }
 }
 
