@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
 use crate::{
     Batch, BatchId, Committee, Digest, Epoch, Height, Position, Request, Timestamp, ValidatorIndex,
     merkle,
@@ -111,9 +112,17 @@ impl Header {
 }
 
 impl BlockInputs {
-    /// Computes the value of [`Header::inputs_digest`].
+    /// Computes the value of [`Header::inputs_digest`] for a block of [`PROTOCOL_VERSION`].
     pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("kiravale/block-inputs/v2", self)
+        self.compute_protocol_digest(PROTOCOL_VERSION)
+    }
+
+    /// Computes that value for a block of `protocol`, which is at least [`INITIAL_PROTOCOL`].
+    pub fn compute_protocol_digest(&self, protocol: u16) -> Digest {
+        match protocol {
+            INITIAL_PROTOCOL => Digest::hash_value("kiravale/block-inputs/v2", self),
+            _ => Digest::hash_value("kiravale/block-inputs/v3", &(protocol, self)),
+        }
     }
 
     /// Computes that value for a block of a release before 0.4.0.
@@ -123,15 +132,22 @@ impl BlockInputs {
 
     /// Returns whether these are the inputs of `header`.
     pub fn matches_header(&self, header: &Header) -> bool {
-        self.compute_digest() == header.inputs_digest
+        self.find_protocol(header).is_some()
             || self.compute_earlier_digest() == header.inputs_digest
+    }
+
+    /// Returns the protocol of the block with these inputs and `header`. It is `None` for a block of a
+    /// release before 0.4.0, or of a protocol above [`PROTOCOL_VERSION`].
+    pub(crate) fn find_protocol(&self, header: &Header) -> Option<u16> {
+        let mut protocols = INITIAL_PROTOCOL..=PROTOCOL_VERSION;
+        protocols.rfind(|&protocol| self.compute_protocol_digest(protocol) == header.inputs_digest)
     }
 }
 
 impl Block {
     /// Returns whether release 0.4.0 or later chose the entries, so that quotas pay for them (R7).
     pub fn has_quotas(&self) -> bool {
-        self.inputs.compute_digest() == self.header.inputs_digest
+        self.inputs.find_protocol(&self.header).is_some()
     }
 
     /// Returns whether the inputs are those that the header names, with indexes in range and tips

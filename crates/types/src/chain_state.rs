@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::committee::compute_quorum;
 use crate::encoding::decode;
 use crate::evidence::Evidence;
-use crate::governance::{EntryLocation, PROTOCOL_VERSION, SetChange};
+use crate::governance::{EntryLocation, PROTOCOL_VERSION, RuleVersion, SetChange};
 use crate::quota::StorageUsage;
 use crate::{
     AbortCause, Block, Committee, ComplaintCause, ConductRecord, Conviction, Cut, Digest,
@@ -197,6 +197,11 @@ impl ChainState {
         let header = block.header;
         let committee = committee.get_set_at_height(header.height);
         let mut state = Self { header, head: header.compute_hash(), ..self.clone() };
+        if self.header.height == Height(0)
+            && let Some(protocol) = block.inputs.find_protocol(&header)
+        {
+            Arc::make_mut(&mut state.registry).set_founding_protocol(protocol);
+        }
         for &tip in &block.inputs.tips {
             state.cut.set_tip(tip)?;
         }
@@ -256,6 +261,21 @@ impl ChainState {
             state.clear_distant_marks();
         }
         state
+    }
+
+    /// Returns the protocol whose rules choose the entries of a new child of this block (G8).
+    pub fn get_child_protocol(&self) -> u16 {
+        let protocol = self.registry.get_protocol_state();
+        match self.header.height {
+            Height(0) => PROTOCOL_VERSION,
+            _ if self.is_set_retired => protocol.get_next_protocol(),
+            _ => protocol.active,
+        }
+    }
+
+    /// Returns the rules of [`ChainState::get_child_protocol`].
+    pub fn get_child_rules(&self) -> RuleVersion {
+        RuleVersion::from_protocol(self.get_child_protocol())
     }
 
     /// Returns the protocol of the current set, if this binary is too old to apply its blocks (G7).

@@ -9,6 +9,7 @@ use kiravale_cluster::{ClusterDirectory, LocalCluster, ModeKind};
 use kiravale_consensus::{Record, StateRecord};
 use kiravale_ledger::{Disk, LedgerScanner, UnauthenticatedLog};
 use kiravale_node::DataDirectory;
+use kiravale_types::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
 use kiravale_types::{CommitCertificate, ValidatorIndex, VoteKind};
 
 use crate::loaded_cluster::{AFFECTED, VALIDATORS};
@@ -158,8 +159,27 @@ async fn resume_cluster(release: &str) -> Result<()> {
     assert_eq!(Vec::from_iter(trade_ids), [trade_id]);
 
     cluster.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
+    activate_own_protocol(&workspace, &cluster).await?;
+    assert_certified_positions(&workspace, &cluster).await?;
     assert_eq!(list_rejoined_validators(&cluster), [0; 0]);
     Ok(cluster.check_processes()?)
+}
+
+/// The validators run a later protocol than their ledger has, so a quorum's approval activates it.
+async fn activate_own_protocol(workspace: &Workspace, cluster: &LocalCluster) -> Result<()> {
+    let run_governance = |member: usize, arguments: &str| {
+        let key_name = format!("governance-{member}");
+        workspace.run_json_command(&add_connection(&format!("governance {arguments}"), &key_name))
+    };
+    assert_eq!(run_governance(0, "list")["protocol"]["active"], INITIAL_PROTOCOL);
+    let proposal = run_governance(0, &format!("propose activate-protocol {PROTOCOL_VERSION}"));
+    for member in [1, 3] {
+        run_governance(member, &format!("approve {}", proposal["proposal"].as_str().unwrap()));
+    }
+    let is_activated = || run_governance(0, "list")["protocol"]["active"] == PROTOCOL_VERSION;
+    cluster.wait_for_all_voting(TIMEOUT, |_, _| is_activated()).await?;
+    workspace.run_command(&add_connection(SUBMIT, "registered"));
+    Ok(())
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
-use kiravale_types::governance::{EntryLocation, RuleVersion};
+use kiravale_types::governance::{EntryLocation, INITIAL_PROTOCOL, RuleVersion};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::quota::QuotaMeter;
 use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
@@ -105,7 +105,9 @@ impl BlockBuilder {
         index: &impl RequestIndex,
     ) -> io::Result<Option<Arc<ChainState>>> {
         let mut built = self.build_block(draft, index, RuleVersion::Current)?;
-        for rules in [RuleVersion::Third, RuleVersion::Second, RuleVersion::First] {
+        for rules in
+            [RuleVersion::Fourth, RuleVersion::Third, RuleVersion::Second, RuleVersion::First]
+        {
             let hash = built.as_ref().map(|(it, _)| it.block.hash);
             if draft.voted_hash.is_some() && draft.voted_hash != hash {
                 built = self.build_block(draft, index, rules)?;
@@ -118,17 +120,27 @@ impl BlockBuilder {
         Ok(Some(self.built.entry(built.block.hash).or_insert(built).state.clone()))
     }
 
+    /// Follows the rules of the ledger's protocol, or `max_rules` if those are earlier.
     fn build_block(
         &mut self,
         draft: &BlockDraft,
         index: &impl RequestIndex,
-        rules: RuleVersion,
+        max_rules: RuleVersion,
     ) -> io::Result<Option<(BuiltBlock, StreamChanges)>> {
         let (parent, frontier) = match self.built.get(&draft.parent) {
             Some(parent) => (parent.state.clone(), parent.block.tree.frontier.clone()),
             None if draft.parent == self.head.head => (self.head.clone(), self.frontier.clone()),
             None => return Ok(None),
         };
+        let rules = parent.get_child_rules().min(max_rules);
+        let protocol = match rules {
+            RuleVersion::Current => parent.get_child_protocol(),
+            _ => INITIAL_PROTOCOL,
+        };
+        let mut registry = parent.registry.clone();
+        if parent.header.height == Height(0) {
+            Arc::make_mut(&mut registry).set_founding_protocol(protocol);
+        }
         let first_pending_position = self.get_first_pending_position();
         let ancestors = iter_chain(&self.built, draft.parent).chain(self.unindexed.iter().rev());
         let mut ancestors: Vec<_> = ancestors.map(Arc::as_ref).collect();
@@ -142,12 +154,7 @@ impl BlockBuilder {
         let changes = ancestors.iter().rev().filter_map(|it| self.stream_changes.get(&it.hash));
         let mut selection = Selection {
             streams: StreamEvaluator::new(committee, changes.collect()),
-            governance: GovernanceFilter::new(
-                &self.roles,
-                parent.registry.clone(),
-                location,
-                rules,
-            ),
+            governance: GovernanceFilter::new(&self.roles, registry, location, rules),
             roles: &self.roles,
             quotas: QuotaMeter::new(&parent, timestamp),
             evidence: EvidenceFilter::new(committee, &parent, draft.epoch, rules),
@@ -171,9 +178,9 @@ impl BlockBuilder {
             parent: draft.parent,
             epoch: draft.epoch,
             timestamp: draft.timestamp,
-            inputs_digest: match rules {
-                RuleVersion::Current => draft.inputs.compute_digest(),
-                _ => draft.inputs.compute_earlier_digest(),
+            inputs_digest: match rules >= RuleVersion::Fourth {
+                true => draft.inputs.compute_protocol_digest(protocol),
+                false => draft.inputs.compute_earlier_digest(),
             },
             entry_count: tree.frontier.get_leaf_count(),
             tree_root: tree.frontier.compute_root(),
@@ -182,7 +189,7 @@ impl BlockBuilder {
         let block = Block { header, inputs: draft.inputs.clone() };
         let state = parent.apply_block(&self.committee, &block, &entries);
         Ok(state.map(|mut state| {
-            if rules == RuleVersion::Current {
+            if rules >= RuleVersion::Fourth {
                 state.storage_usage = quotas.compute_usage();
             }
             let state = Arc::new(state);

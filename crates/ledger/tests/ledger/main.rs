@@ -13,6 +13,7 @@ mod links;
 mod long_certificates;
 mod manifest;
 mod member_ids;
+mod protocols;
 mod quotas;
 mod recovery;
 mod repair;

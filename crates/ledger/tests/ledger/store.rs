@@ -171,6 +171,20 @@ fn segments_do_not_depend_on_commit_grouping_and_keep_their_format() {
     assert_eq!(stream.len() as u64, ledger.get_reader().get_byte_count());
     assert_eq!(
         Digest::hash_bytes(&stream).to_string(),
+        "914975ebda4b5d2f174632bb5532d4f208652e518dd475fc21009498dacaabdc"
+    );
+}
+
+#[test]
+fn a_ledger_of_protocol_4_gets_the_segments_that_release_0_4_0_writes() {
+    let mut test = TestLedger::new(0);
+    let draft = build_draft(&test.ledger.get_chain_state(), &[sign_request_at(0)]);
+    let header = test.ledger.build(&draft).unwrap().unwrap().header;
+    let state = test.ledger.build(&force_protocol(draft, header, 4)).unwrap().unwrap();
+    test.ledger.commit(&certify_state(&state)).unwrap();
+    test.commit_blocks(19);
+    assert_eq!(
+        Digest::hash_bytes(&read_stream(test.directory.path())).to_string(),
         "45530de693ca6c2aadce9708c719e21720236f647d6908de3a36b483ad92c9cb"
     );
 }

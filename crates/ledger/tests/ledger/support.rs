@@ -11,7 +11,7 @@ use kiravale_ledger::{
 use kiravale_types::fixtures::{TestConsortium, verify_range_proof};
 use kiravale_types::{
     Batch, BatchHeader, BlockDraft, BlockInputs, CertifiedHead, ChainState, Digest, Entry, Epoch,
-    Incarnation, MemberId, Position, Request, Timestamp,
+    Header, Incarnation, MemberId, Position, Request, Timestamp,
 };
 use tempfile::TempDir;
 
@@ -110,6 +110,12 @@ pub fn build_draft(parent: &ChainState, requests: &[Request]) -> BlockDraft {
         batches: vec![batch],
         voted_hash: None,
     }
+}
+
+/// Returns `draft`, a first block that has `header` under the newest rules, as voted under `protocol`.
+pub fn force_protocol(draft: BlockDraft, header: Header, protocol: u16) -> BlockDraft {
+    let inputs_digest = draft.inputs.compute_protocol_digest(protocol);
+    BlockDraft { voted_hash: Some(Header { inputs_digest, ..header }.compute_hash()), ..draft }
 }
 
 pub fn certify_state(state: &ChainState) -> Arc<CertifiedHead> {

@@ -49,13 +49,17 @@ impl StagingWatcher {
         }
     }
 
-    /// A binary that was deleted or no longer runs is withdrawn too.
+    /// A binary that was deleted or no longer runs is withdrawn too. This binary counts as staged on a
+    /// ledger of an earlier protocol.
     async fn record_stagings(&mut self) -> std::convert::Infallible {
         loop {
             sleep(CHECK_INTERVAL).await;
             let protocol = self.probe_binary().await.map(|binary| binary.protocol);
             let protocol = protocol.filter(|&protocol| protocol > PROTOCOL_VERSION);
-            let registry = &self.submitter.api.get_chain_state().registry;
+            let state = self.submitter.api.get_chain_state();
+            let is_ledger_earlier = state.get_child_protocol() < PROTOCOL_VERSION;
+            let protocol = is_ledger_earlier.then_some(PROTOCOL_VERSION).or(protocol);
+            let registry = &state.registry;
             let key = self.submitter.key.get_public_key();
             let Some(member) = registry.find_member_name(&key) else { continue };
             if registry.get_protocol_state().staged.get(member).copied() == protocol

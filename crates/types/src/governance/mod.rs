@@ -19,7 +19,7 @@ pub use encryption_keys::{EncryptionPublicKey, KeyHolder, RegisteredEncryptionKe
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use member_proof::verify_member_proof;
 pub use proposals::Proposal;
-pub use protocol::{PROTOCOL_VERSION, ProtocolState};
+pub use protocol::{INITIAL_PROTOCOL, PROTOCOL_VERSION, ProtocolState};
 pub use registry::{
     AuditorRecord, MemberRecord, MemberStatus, Registry, RegistryIndex, Role, Suspension,
 };

@@ -2,6 +2,7 @@
 //!
 //! | Event | Reaction |
 //! |---|---|
+//! | The first block commits | Its protocol is active, or else [`INITIAL_PROTOCOL`] |
 //! | A validator stages a protocol, or withdraws it | `staged` records that |
 //! | A quorum approves a protocol | `approved` records that |
 //! | Each validator of the next set has staged the approved protocol, or is suspended | The activation is due, and final |
@@ -17,11 +18,11 @@ use super::rules::require;
 use super::{GovernanceError, MemberRecord, MemberStatus, Registry};
 use crate::{PublicKey, Timestamp};
 
-/// The protocol of a ledger that has had no activation.
-const INITIAL_PROTOCOL: u16 = 4;
+/// The protocol of a ledger that a release before 0.5.0 has founded, until its first activation.
+pub const INITIAL_PROTOCOL: u16 = 4;
 /// The validator protocol of this binary: its links, messages and block rules. Tests of upgrades build
 /// a second binary with `KIRAVALE_NEXT_PROTOCOL` set.
-pub const PROTOCOL_VERSION: u16 = 4 + option_env!("KIRAVALE_NEXT_PROTOCOL").is_some() as u16;
+pub const PROTOCOL_VERSION: u16 = 5 + option_env!("KIRAVALE_NEXT_PROTOCOL").is_some() as u16;
 /// Bounds the entries that a faulty validator can record.
 const STAGING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -89,6 +90,11 @@ impl Registry {
     /// Returns the active protocol, and the progress of an upgrade.
     pub fn get_protocol_state(&self) -> &ProtocolState {
         &self.protocol
+    }
+
+    /// Sets the protocol of the first validator set, which is that of the ledger's first block.
+    pub fn set_founding_protocol(&mut self, protocol: u16) {
+        self.protocol.active = protocol;
     }
 
     pub(super) fn apply_staging(

@@ -2,7 +2,9 @@
 //! [`Registry::apply_entry`] accepts every entry that any release has recorded.
 
 use super::rules::is_own_action;
-use super::{EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, Registry};
+use super::{
+    EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, INITIAL_PROTOCOL, Registry,
+};
 use crate::Request;
 
 /// The rules by which a block's entries are chosen.
@@ -18,8 +20,17 @@ pub enum RuleVersion {
     /// Validator protocol 3: an exclusion can hold, an addition has no proof of possession, and
     /// evidence names neither a member nor a replica.
     Third,
-    /// The rules of every new block.
+    /// Validator protocol 4, whose blocks a ledger of an earlier release gets until its activation (G7).
+    Fourth,
+    /// The rules from validator protocol 5 on (G8).
     Current,
+}
+
+impl RuleVersion {
+    /// Returns the rules of the new blocks of `protocol`, which is at least [`INITIAL_PROTOCOL`].
+    pub fn from_protocol(protocol: u16) -> Self {
+        if protocol > INITIAL_PROTOCOL { Self::Current } else { Self::Fourth }
+    }
 }
 
 impl Registry {

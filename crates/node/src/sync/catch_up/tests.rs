@@ -81,6 +81,16 @@ fn commit_block(
     entry_count: u64,
     payload_bytes: usize,
 ) {
+    let draft = build_draft(fixture, ledger, entry_count, payload_bytes);
+    commit_draft(fixture, ledger, &draft);
+}
+
+fn build_draft(
+    fixture: &TestConsortium,
+    ledger: &Ledger,
+    entry_count: u64,
+    payload_bytes: usize,
+) -> BlockDraft {
     let parent = ledger.get_chain_state();
     let sign_batch = |position: u64| {
         let content = TestConsortium::build_content(position.into(), &vec![7; payload_bytes]);
@@ -97,15 +107,18 @@ fn commit_block(
     let first_position = parent.header.entry_count;
     let batches: Vec<_> = (first_position..first_position + entry_count).map(sign_batch).collect();
     let tips = vec![*batches[batches.len() - 1].get_id()];
-    let draft = BlockDraft {
+    BlockDraft {
         parent: parent.head,
         epoch: Epoch(0),
         timestamp: Timestamp(1000 + parent.header.height.0),
         inputs: BlockInputs { tips, ..BlockInputs::default() },
         batches,
         voted_hash: None,
-    };
-    let state = ledger.build(&draft).unwrap().unwrap();
+    }
+}
+
+fn commit_draft(fixture: &TestConsortium, ledger: &mut Ledger, draft: &BlockDraft) {
+    let state = ledger.build(draft).unwrap().unwrap();
     ledger.commit(&Arc::new(fixture.certify_header(state.header))).unwrap();
 }
 

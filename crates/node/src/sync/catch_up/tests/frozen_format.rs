@@ -17,7 +17,13 @@ const QUERIES: [Query; 5] = [
 async fn server_answers_each_query_with_the_frozen_frame() {
     let fixture = TestConsortium::new(4, 1);
     let (mut ledger, _directory) = open_temporary_ledger(&fixture);
-    (0..2).for_each(|_| commit_block(&fixture, &mut ledger, 2, 10));
+    // The blocks up to the first activation have protocol 4.
+    let draft = build_draft(&fixture, &ledger, 2, 10);
+    let mut header = ledger.build(&draft).unwrap().unwrap().header;
+    header.inputs_digest = draft.inputs.compute_protocol_digest(4);
+    let voted_hash = Some(header.compute_hash());
+    commit_draft(&fixture, &mut ledger, &BlockDraft { voted_hash, ..draft });
+    commit_block(&fixture, &mut ledger, 2, 10);
     let responder = spawn_responder(&fixture, &ledger, &CoreHandle::new(Default::default()));
     let mut frames = Vec::new();
     for query in QUERIES {
