@@ -1,15 +1,16 @@
 //! The operating system's file system.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use rustix::fs::OFlags;
 
 use super::device::{
     BLOCK_BYTES, change_blocks, check_file_readable, has_content, read_available, read_from_device,
@@ -17,7 +18,7 @@ use super::device::{
 };
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
-use super::open::{open_regular_file, remove_irregular_file};
+use super::open::DirectoryEntry;
 use super::pinned_directory::PinnedDirectory;
 use super::timing::OperationTimer;
 use super::{AppendFile, FileOperation, FileSystem, WRITE_BACK_BYTES, begin_operation, holes};
@@ -46,7 +47,8 @@ pub struct DiskFile {
 
 impl Disk {
     /// Binds this disk and its clones to `directories`. While a path names another directory, they
-    /// fail to create, open for writing, rename, remove or sync any file.
+    /// fail to create, open for writing, rename, remove or sync any file. Those calls are relative to
+    /// the descriptors of `directories`, so a replacement after that check receives no write either.
     pub fn bind_directories(&self, directories: Vec<Arc<PinnedDirectory>>) {
         *self.pinned_directories.write() = directories;
     }
@@ -54,7 +56,7 @@ impl Disk {
     /// Returns a disk that is bound only to the directories which `paths` name now. It fails if a
     /// directory of this disk has been replaced.
     pub fn pin_directories(&self, paths: &[&Path]) -> io::Result<Self> {
-        let pins = paths.iter().map(|path| PinnedDirectory::open(path).map(Arc::new));
+        let pins = paths.iter().map(|path| self.open_directory(path));
         let mut disk = self.clone();
         disk.pinned_directories = Arc::new(RwLock::new(pins.collect::<io::Result<_>>()?));
         self.check_directories().map(|()| disk)
@@ -62,7 +64,10 @@ impl Disk {
 
     /// Fails if a directory to which this disk is bound has been replaced.
     pub fn check_directories(&self) -> io::Result<()> {
-        self.pinned_directories.read().iter().try_for_each(|pin| pin.check_identity())
+        self.pinned_directories.read().iter().try_for_each(|pin| pin.check_identity())?;
+        #[cfg(test)]
+        tests::run_check_hook();
+        Ok(())
     }
 
     /// Replaces the faults of this disk, its clones and their open files.
@@ -86,16 +91,15 @@ impl Disk {
     /// Opens or creates a file for positional reads and writes.
     pub(crate) fn open_writable(&self, path: &Path) -> io::Result<DiskFile> {
         self.check_directories()?;
-        remove_irregular_file(path)?;
-        let file = self
-            .open_with(path, File::options().read(true).write(true).create(true).truncate(false));
+        self.resolve_entry(path)?.remove_irregular_file()?;
+        let file = self.open_with(path, OFlags::RDWR | OFlags::CREATE, 0o666);
         // A replacement may have happened since the first check.
         self.check_directories().and(file)
     }
 
     /// Opens an existing file for positional reads.
     pub(crate) fn open_read_only(&self, path: &Path) -> io::Result<DiskFile> {
-        self.open_with(path, File::options().read(true))
+        self.open_with(path, OFlags::RDONLY, 0)
     }
 
     /// Opens or creates a file whose appends start at `offset`. The bytes after that stay, up to a
@@ -140,12 +144,14 @@ impl Disk {
         let temporary_path = path.with_extension("tmp");
         // An existing file of that name may be a hard link to any other.
         self.remove_file(&temporary_path)?;
-        let file = self
-            .open_with(&temporary_path, File::options().write(true).create_new(true).mode(mode))?;
+        let file =
+            self.open_with(&temporary_path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode)?;
         write(&file)
             .and_then(|()| file.sync_data())
             .and_then(|()| self.rename_file(&temporary_path, path))
-            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+            .inspect_err(|_| {
+                drop(self.resolve_entry(&temporary_path).and_then(|it| it.remove_file()))
+            })?;
         self.sync_parent(path)
     }
 
@@ -199,9 +205,39 @@ impl Disk {
         self.sync_directory(get_parent(path))
     }
 
-    fn open_with(&self, path: &Path, options: &mut OpenOptions) -> io::Result<DiskFile> {
+    /// Returns `directory` if it is pinned, or is opened from a pinned one above it.
+    fn find_directory(&self, directory: &Path) -> io::Result<Option<Arc<PinnedDirectory>>> {
+        let pin =
+            self.pinned_directories.read().iter().find(|it| it.get_path() == directory).cloned();
+        let (None, Some(parent)) = (&pin, directory.parent()) else { return Ok(pin) };
+        let parent = self.find_directory(parent)?;
+        parent.map(|parent| parent.open_subdirectory(directory).map(Arc::new)).transpose()
+    }
+
+    fn open_directory(&self, directory: &Path) -> io::Result<Arc<PinnedDirectory>> {
+        let pin = self.find_directory(directory)?;
+        pin.map_or_else(|| PinnedDirectory::open(directory).map(Arc::new), Ok)
+    }
+
+    fn resolve_entry<'a>(&self, path: &'a Path) -> io::Result<DirectoryEntry<'a>> {
+        Ok(DirectoryEntry { directory: self.find_directory(get_parent(path))?, path })
+    }
+
+    /// Creates `directory` and its missing parents.
+    fn create_directories(&self, directory: &Path) -> io::Result<()> {
+        if directory.is_dir() {
+            return Ok(());
+        }
+        let parent = directory.parent().filter(|it| !it.as_os_str().is_empty());
+        parent.map_or(Ok(()), |parent| self.create_directories(parent))?;
+        let result = self.resolve_entry(directory)?.create_directory();
+        // Another process may have created it meanwhile.
+        result.or_else(|error| if directory.is_dir() { Ok(()) } else { Err(error) })
+    }
+
+    fn open_with(&self, path: &Path, flags: OFlags, mode: u32) -> io::Result<DiskFile> {
         Ok(DiskFile {
-            file: open_regular_file(path, options)?,
+            file: self.resolve_entry(path)?.open_file(flags, mode)?,
             path: path.to_owned(),
             disk: self.clone(),
             #[cfg(feature = "fault-injection")]
@@ -235,7 +271,7 @@ impl FileSystem for Disk {
     fn create_directory(&self, directory: &Path) -> io::Result<()> {
         let _timer = OperationTimer::new();
         self.check_directories()?;
-        fs::create_dir_all(directory)?;
+        self.create_directories(directory)?;
         self.sync_directory(get_parent(directory))
     }
 
@@ -276,10 +312,11 @@ impl FileSystem for Disk {
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let _timer = begin_operation(FileOperation::Rename, destination)?;
         self.check_directories()?;
-        remove_irregular_file(destination)?;
+        let destination_entry = self.resolve_entry(destination)?;
+        destination_entry.remove_irregular_file()?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::rename(source, destination)?;
-        fs::rename(source, destination)
+        self.resolve_entry(source)?.rename_file(&destination_entry)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -287,15 +324,16 @@ impl FileSystem for Disk {
         self.check_directories()?;
         #[cfg(feature = "fault-injection")]
         SyncMarker::remove(path)?;
-        remove_irregular_file(path)?;
-        ignore_not_found(fs::remove_file(path))
+        ignore_not_found(
+            self.resolve_entry(path)
+                .and_then(|entry| entry.remove_irregular_file().and_then(|()| entry.remove_file())),
+        )
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         let _timer = begin_operation(FileOperation::Sync, directory)?;
         self.check_sync()?;
-        // The last component makes the call fail for a FIFO, instead of blocking.
-        File::open(directory.join("."))?.sync_all()
+        self.open_directory(directory)?.sync_entries()
     }
 }
 
@@ -458,3 +496,6 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 pub(super) fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,8 +2,11 @@
 
 use std::fs::{File, Metadata};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{Mode, OFlags, openat};
 
 /// A path, and the directory that it named when it was opened.
 #[derive(Debug)]
@@ -12,6 +15,8 @@ pub struct PinnedDirectory {
     id: (u64, u64),
     /// Prevents the reuse of the inode number.
     file: File,
+    /// Whether a subdirectory, at any depth, may be a symbolic link.
+    follows_links: bool,
 }
 
 impl PinnedDirectory {
@@ -19,7 +24,33 @@ impl PinnedDirectory {
     pub fn open(path: &Path) -> io::Result<Self> {
         // The last component makes the call fail for a FIFO, instead of blocking.
         let file = File::open(path.join("."))?;
-        Ok(Self { path: path.to_owned(), id: get_file_id(&file.metadata()?), file })
+        Self::new(path, file, true)
+    }
+
+    /// Like [`Self::open`], for a directory below which no symbolic link is followed.
+    pub fn open_without_links(path: &Path) -> io::Result<Self> {
+        Ok(Self { follows_links: false, ..Self::open(path)? })
+    }
+
+    /// Pins the subdirectory whose name is the last component of `path`.
+    pub(super) fn open_subdirectory(&self, path: &Path) -> io::Result<Self> {
+        let name = path.file_name().ok_or(io::ErrorKind::InvalidFilename)?;
+        let mut flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        flags.set(OFlags::NOFOLLOW, !self.follows_links);
+        match openat(self, name, flags, Mode::empty()) {
+            Err(_) if !self.follows_links && path.is_symlink() => Err(io::Error::other(format!(
+                "{path:?} is a symbolic link, expected a directory or a mount point"
+            ))),
+            file => Self::new(path, file?.into(), self.follows_links),
+        }
+    }
+
+    fn new(path: &Path, file: File, follows_links: bool) -> io::Result<Self> {
+        Ok(Self { path: path.to_owned(), id: get_file_id(&file.metadata()?), file, follows_links })
+    }
+
+    pub(super) fn sync_entries(&self) -> io::Result<()> {
+        self.file.sync_all()
     }
 
     /// Returns the path, which may name another directory by now.
@@ -40,6 +71,12 @@ impl PinnedDirectory {
             Err(error) => format!("is no longer accessible: {error}"),
         };
         Err(io::Error::other(format!("directory {} {reason}", self.path.display())))
+    }
+}
+
+impl AsFd for PinnedDirectory {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }
 

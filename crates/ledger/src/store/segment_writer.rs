@@ -106,7 +106,7 @@ impl SegmentWriter {
             let kept_bytes = if index == last_index { last_length } else { 0 };
             let has_excess = Fingerprint::read(&path)?.length > kept_bytes;
             if has_excess && keeps_excess {
-                self.segments.keep_suffix(index, kept_bytes);
+                self.segments.keep_suffix(&self.disk, index, kept_bytes);
             }
             if kept_bytes == 0 {
                 self.disk.remove_file(&path)?;
@@ -146,7 +146,7 @@ impl SegmentWriter {
         if Fingerprint::read(&path)?.length <= length {
             return Ok(None);
         }
-        self.segments.keep_suffix(index, length);
+        self.segments.keep_suffix(&self.disk, index, length);
         self.segments.open_private_file(&self.disk, index)?.set_length(length)?;
         Ok(Some(path))
     }

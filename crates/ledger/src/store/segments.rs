@@ -182,6 +182,7 @@ impl Segments {
                 if keeps_replaced_bytes {
                     let replaced = &found[first.min(found.len())..found.len().min(last + 1)];
                     self.discarded.keep_bytes(
+                        disk,
                         &self.get_path(index),
                         start + first as u64,
                         replaced,
@@ -192,7 +193,7 @@ impl Segments {
                 file.sync_data()?;
             }
             if Fingerprint::read(&self.get_path(index))?.length > self.segment_bytes {
-                self.keep_suffix(index, self.segment_bytes);
+                self.keep_suffix(disk, index, self.segment_bytes);
                 self.open_private_file(disk, index)?.set_length(self.segment_bytes)?;
             }
             (offset, bytes) = (offset + length, remainder);
@@ -210,10 +211,10 @@ impl Segments {
     }
 
     /// Keeps, for forensics, at most a segment's length of the bytes of segment `index` from `start`.
-    pub fn keep_suffix(&self, index: u64, start: u64) {
+    pub fn keep_suffix(&self, disk: &Disk, index: u64, start: u64) {
         let path = self.get_path(index);
         match read_from_device(&path, start..start + self.segment_bytes) {
-            Ok(bytes) => self.discarded.keep_bytes(&path, start, &bytes),
+            Ok(bytes) => self.discarded.keep_bytes(disk, &path, start, &bytes),
             Err(error) => tracing::warn!(%error, ?path, "cannot keep the discarded bytes"),
         }
     }
@@ -253,7 +254,7 @@ impl Segments {
             && (metadata.nlink() > 1 || is_denied(disk.open_writable(&path)))
         {
             match is_denied(disk.open_read_only(&path)) {
-                true => self.discarded.move_file(&path)?,
+                true => self.discarded.move_file(disk, &path)?,
                 false => disk.replace_by_copy(&path, self.segment_bytes)?,
             }
         }

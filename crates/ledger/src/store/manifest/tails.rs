@@ -50,7 +50,7 @@ impl Manifest {
             };
             if found != bytes && tail.is_within_file(directory)? {
                 options.damage_log.record_file(&path);
-                DiscardedFiles::new(directory).keep_bytes(&path, *offset, &found);
+                DiscardedFiles::new(directory).keep_bytes(&options.disk, &path, *offset, &found);
                 let file = options.disk.open_random_access(&path)?;
                 file.write_at(bytes, *offset)?;
                 file.sync_data()?;
