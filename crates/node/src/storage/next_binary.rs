@@ -3,6 +3,8 @@
 //! Each is a symbolic link to that binary. Every release reads them, so their format is frozen. The
 //! activation renames [`STAGED_LINK`] to [`ACTIVE_LINK`], which an earlier binary follows at its start.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,6 +15,7 @@ use std::{fs, io, thread};
 use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{Disk, FileSystem};
 use kiravale_types::governance::PROTOCOL_VERSION;
+use rustix::fs::{FileType, Mode, OFlags, fstat, open, readlinkat};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const STAGED_LINK: &str = "staged-binary";
@@ -64,7 +67,7 @@ impl NextBinary {
     /// Returns the binary that the link `name` of `data_directory` names, if that link exists.
     pub(crate) fn probe_link(data_directory: &Path, name: &str) -> Result<Option<Self>> {
         let link_path = data_directory.join(name);
-        let binary = match fs::read_link(&link_path) {
+        let binary = match read_trusted_link(&link_path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => Err(error.into()),
             Ok(target) => Self::probe_path(&data_directory.join(target), data_directory),
@@ -73,16 +76,34 @@ impl NextBinary {
     }
 }
 
+/// Returns the target of the link `path`, unless another user has chosen it. The owner and the target
+/// are read from one descriptor, so they belong to the same link.
+fn read_trusted_link(path: &Path) -> io::Result<PathBuf> {
+    let link = open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?;
+    let status = fstat(&link)?;
+    if !FileType::from_raw_mode(status.st_mode).is_symlink() {
+        return Err(io::Error::other("it is another kind of file"));
+    }
+    if !is_trusted_user(status.st_uid) {
+        return Err(io::Error::other(format!(
+            "it belongs to user {0}; run this command with `sudo -u '#{0}'`",
+            status.st_uid
+        )));
+    }
+    Ok(OsString::from_vec(readlinkat(&link, "", Vec::new())?.into_bytes()).into())
+}
+
+/// Returns whether `user_id` can replace this process' code already.
+fn is_trusted_user(user_id: u32) -> bool {
+    [0, rustix::process::geteuid().as_raw()].contains(&user_id)
+}
+
 /// Fails if `path` or a directory above it is open to all users, or belongs to a user who could not
 /// replace this process' code already.
 fn check_writers(path: &Path) -> Result<()> {
-    let trusted_ids = [0, rustix::process::geteuid().as_raw()];
     for path in path.ancestors() {
         let (owner_id, mode) = path.metadata().map(|it| (it.uid(), it.mode()))?;
-        ensure!(
-            trusted_ids.contains(&owner_id),
-            "{path:?} belongs to user {owner_id}; run `chown root`"
-        );
+        ensure!(is_trusted_user(owner_id), "{path:?} belongs to user {owner_id}; run `chown root`");
         let is_sticky = path.is_dir() && mode & 0o1000 != 0;
         ensure!(mode & 0o002 == 0 || is_sticky, "every user can modify {path:?}; run `chmod o-w`");
     }
