@@ -79,7 +79,12 @@ impl Segments {
     /// Power loss can leave a gap in the names, so every name is examined.
     pub fn list_indexes(&self) -> io::Result<Vec<u64>> {
         let names = Disk::default().list_files(&self.directory)?;
-        Ok(names.iter().filter_map(|name| name.strip_suffix(".segment")?.parse().ok()).collect())
+        Ok(names.iter().filter_map(|name| Self::parse_name(name)).collect())
+    }
+
+    /// Returns the index of the segment that has exactly the file name `name`.
+    pub fn parse_name(name: &str) -> Option<u64> {
+        name.strip_suffix(".segment")?.parse().ok().filter(|&index| format_name(index) == name)
     }
 
     /// Returns the offset after the last stored byte.
@@ -94,7 +99,7 @@ impl Segments {
     }
 
     pub fn get_path(&self, index: u64) -> PathBuf {
-        self.directory.join(format!("{index:08}.segment"))
+        self.directory.join(format_name(index))
     }
 
     /// Returns the bytes at `offsets`, up to the first one that is missing.
@@ -260,4 +265,8 @@ impl Segments {
         }
         disk.open_writable(&path)
     }
+}
+
+fn format_name(index: u64) -> String {
+    format!("{index:08}.segment")
 }

@@ -21,6 +21,8 @@ const LEVEL_STRIDE: u32 = 4;
 /// Enough for 2^48 entries.
 const STORED_LEVEL_COUNT: u32 = 12;
 const LOCATION_BYTES: usize = 28;
+const BLOCK_FILE: &str = "blocks";
+const ENTRY_FILE: &str = "entries";
 
 #[derive(Debug)]
 pub struct Tables {
@@ -36,13 +38,18 @@ impl Tables {
     pub fn open(disk: &Disk, directory: &Path) -> io::Result<Self> {
         let open_file = |name: &str, size| RecordFile::open(disk, &directory.join(name), size);
         let levels =
-            iter_levels().map(|level| open_file(&format!("tree-{level:02}"), size_of::<Digest>()));
+            iter_levels().map(|level| open_file(&format_level_name(level), size_of::<Digest>()));
         Ok(Self {
-            blocks: open_file("blocks", size_of::<u64>())?,
-            entries: open_file("entries", LOCATION_BYTES)?,
+            blocks: open_file(BLOCK_FILE, size_of::<u64>())?,
+            entries: open_file(ENTRY_FILE, LOCATION_BYTES)?,
             levels: levels.collect::<io::Result<_>>()?,
             fingerprints: Mutex::default(),
         })
+    }
+
+    pub fn has_file_name(name: &str) -> bool {
+        [BLOCK_FILE, ENTRY_FILE].contains(&name)
+            || iter_levels().any(|it| format_level_name(it) == name)
     }
 
     /// Removes the records of the blocks after `header`. It fails if earlier ones are missing.
@@ -174,6 +181,10 @@ fn combine_hashes(hashes: &[Digest]) -> Digest {
         ([], right) => right[0],
         (left, right) => hash_node(&combine_hashes(left), &combine_hashes(right)),
     }
+}
+
+fn format_level_name(level: u32) -> String {
+    format!("tree-{level:02}")
 }
 
 fn iter_levels() -> impl Iterator<Item = u32> {

@@ -14,14 +14,18 @@ use super::Manifest;
 use crate::file_system::{BLOCK_BYTES, read_from_device};
 use crate::store::discarded::DiscardedFiles;
 use crate::store::fingerprints::Fingerprint;
+use crate::store::index::Tables;
 use crate::store::layout::{CERTIFICATE_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY};
+use crate::store::segments::Segments;
 use crate::store::shared::{Shared, SyncState};
 use crate::{AppendFile, LedgerOptions};
 
 /// The synced bytes of a file's last sector.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Tail {
-    /// Relative to the ledger directory.
+    /// Relative to the ledger directory. Anybody can compute the MAC of a backup, so decoding
+    /// accepts only the names of the files that grow.
+    #[borsh(deserialize_with = "deserialize_path")]
     pub path: String,
     offset: u64,
     pub bytes: Bytes,
@@ -110,6 +114,16 @@ impl Tail {
     fn is_within_file(&self, directory: &Path) -> io::Result<bool> {
         Ok(Fingerprint::read(&directory.join(&self.path))?.length >= self.get_offsets().end)
     }
+}
+
+fn deserialize_path(reader: &mut impl io::Read) -> io::Result<String> {
+    let path = String::deserialize_reader(reader)?;
+    let is_known = match path.split_once('/') {
+        Some((SEGMENT_DIRECTORY, name)) => Segments::parse_name(name).is_some(),
+        Some((INDEX_DIRECTORY, name)) => Tables::has_file_name(name),
+        _ => path == CERTIFICATE_FILE,
+    };
+    is_known.then_some(path).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 impl Shared {
