@@ -25,4 +25,5 @@ mod slow_consumers;
 mod state_loss;
 mod submission_outcomes;
 mod support;
+mod untrusted_paths;
 mod verify;

@@ -13,12 +13,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_ledger::{
-    CertificateGap, Disk, FileSystem, Ledger, LedgerOptions, SEGMENT_DIRECTORY, StorageKey,
-    TornWrites, load_committee, read_from_device,
+    CertificateGap, DISCARDED_DIRECTORY, Disk, FileSystem, INDEX_DIRECTORY, Ledger, LedgerOptions,
+    PinnedDirectory, SEGMENT_DIRECTORY, StorageKey, TornWrites, is_irregular_file,
+    is_ledger_of_key, load_committee, read_from_device,
 };
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Digest, Genesis, Header, PublicKey, Role};
+use kiravale_types::{Committee, Digest, Genesis, Header, PublicKey, Role, SecretKey};
 
 use super::stored_ledger::{BACKUP_VERSION_FILE, FINISHED_FILE, INCOMPLETE_FILE, StoredLedger};
 use crate::storage::data_directory::{
@@ -27,8 +28,9 @@ use crate::storage::data_directory::{
 use crate::storage::directory_lock::is_directory_locked;
 use crate::storage::key_replacement::{load_key_succession, store_key_succession};
 use crate::storage::state_replacement::{check_restore_complete, replace_state};
+use crate::storage::storage_secret::{SecretFile, WrappingKeys};
 use crate::storage::volumes::{
-    create_private_directory, deny_access_to_others, is_unused_directory,
+    create_private_directory, deny_access_to_others, is_unused_directory, parse_regular_file,
 };
 use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
@@ -112,7 +114,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         deny_access_to_others(backup_path)?;
         write_layout_version(&version_path)?;
     }
-    parse_text_file(&version_path, check_layout_version)?;
+    parse_regular_file(&version_path, check_layout_version)?;
+    let disk = bind_backup_directory(backup_path)?;
     let _lock = DirectoryLock::acquire(backup_path)?;
     let ledger_path = backup_path.join(DataDirectory::LEDGER_DIRECTORY);
     let verified_path = backup_path.join(VERIFIED_FILE);
@@ -121,7 +124,7 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     let is_usable = StoredLedger::open(&ledger_path, first_set, false)
         .is_ok_and(|backup| backup.check_end(&TornWrites::default()).is_ok());
     // Opening the ledger refuses the backup of another one, before any file is replaced.
-    let mut ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC)?;
+    let mut ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC, disk.clone())?;
     let verified_bytes =
         if is_unchanged && !verifies_all { ledger.get_reader().get_byte_count() } else { 0 };
     // A failed extension leaves the backup usable, also if it has converted an earlier format.
@@ -130,18 +133,19 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         ledger.get_syncer().sync().with_context(|| format!("cannot sync {ledger_path:?}"))?;
     }
     for path in [INCOMPLETE_FILE, FINISHED_FILE].map(|name| backup_path.join(name)) {
-        Disk::default().remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
+        disk.remove_file(&path).with_context(|| format!("cannot remove {path:?}"))?;
     }
-    for name in [DataDirectory::GENESIS_FILE, DataDirectory::CONFIG_FILE] {
-        let copy_file = || {
-            Disk::default().replace_file(&backup_path.join(name), &fs::read(data_path.join(name))?)
-        };
-        copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))?;
-    }
+    copy_text_file(&disk, data_path, backup_path, DataDirectory::GENESIS_FILE, Genesis::from_json)?;
+    copy_text_file(
+        &disk,
+        data_path,
+        backup_path,
+        DataDirectory::CONFIG_FILE,
+        NodeConfig::from_toml,
+    )?;
     // The user who makes the backup may have no access to the key.
     if let Some(owner) = find_owner(data_path) {
-        Disk::default()
-            .replace_file(&backup_path.join(OWNER_FILE), format!("{owner}\n").as_bytes())
+        disk.replace_file(&backup_path.join(OWNER_FILE), format!("{owner}\n").as_bytes())
             .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
     }
     let succession = load_key_succession(data_path);
@@ -185,9 +189,45 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     ledger
         .close_copy(!report.warnings.is_empty())
         .with_context(|| format!("cannot close {ledger_path:?}"))?;
-    (Disk::default().replace_file(&verified_path, &hash_file_metadata(&ledger_path)?.0))
+    (disk.replace_file(&verified_path, &hash_file_metadata(&ledger_path)?.0))
         .with_context(|| format!("cannot write {verified_path:?}"))?;
     Ok(report)
+}
+
+/// Returns a disk that follows no symbolic link below `backup_path`, and fails if a directory of the
+/// ledger is one. Whoever can write to the backup's volume could otherwise redirect its writes.
+fn bind_backup_directory(backup_path: &Path) -> Result<Disk> {
+    let disk = Disk::default();
+    disk.bind_directories(vec![PinnedDirectory::open_without_links(backup_path)?.into()]);
+    for name in [SEGMENT_DIRECTORY, INDEX_DIRECTORY, DISCARDED_DIRECTORY] {
+        let path = backup_path.join(DataDirectory::LEDGER_DIRECTORY).join(name);
+        match disk.pin_directories(&[&path]) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            result => _ = result.with_context(|| format!("cannot open {path:?}"))?,
+        }
+    }
+    Ok(disk)
+}
+
+/// Copies the file `name`. The target of a symbolic link may be a key, so `parse` must accept that.
+fn copy_text_file<T, E: Into<anyhow::Error>>(
+    disk: &Disk,
+    data_path: &Path,
+    backup_path: &Path,
+    name: &str,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<()> {
+    let copy_file = || {
+        let path = data_path.join(name);
+        let text = match path.is_symlink() {
+            true => parse_regular_file(&path.canonicalize()?, |text| {
+                parse(text).map(|_| text.to_owned())
+            })?,
+            false => parse_regular_file(&path, |text| anyhow::Ok(text.to_owned()))?,
+        };
+        anyhow::Ok(disk.replace_file(&backup_path.join(name), text.as_bytes())?)
+    };
+    copy_file().with_context(|| format!("cannot copy {name} to {backup_path:?}"))
 }
 
 /// Hashes the name, the length and the change time of each file that a restore reads.
@@ -240,8 +280,10 @@ pub fn restore_backup(
 ) -> Result<RestoreReport> {
     let key = placement.map(|placement| placement.key);
     let source_ledger = find_source_ledger(backup_path)?;
-    let stored_paths = [backup_path, data_path].map(|path| path.join(DataDirectory::GENESIS_FILE));
-    let stored_path = stored_paths.iter().map(PathBuf::as_path).find(|path| path.exists());
+    let [backup_genesis, own_genesis] =
+        [backup_path, data_path].map(|path| path.join(DataDirectory::GENESIS_FILE));
+    let stored_path = (has_regular_file(&backup_genesis)?.then_some(backup_genesis.as_path()))
+        .or(own_genesis.exists().then_some(&own_genesis));
     let genesis_path = (genesis_path.or(stored_path)).with_context(|| {
         format!("{backup_path:?} has no genesis file, so --genesis is required")
     })?;
@@ -262,8 +304,7 @@ pub fn restore_backup(
         match (data_path.join(DataDirectory::VERSION_FILE).try_exists()?, placement) {
             (false, None) => bail!("{data_path:?} is not a data directory, so --key is required"),
             (false, Some(placement @ KeyPlacement { key, .. })) => {
-                let (config, source) =
-                    select_config(backup_path, &committee, key.get_public_key())?;
+                let (config, source) = select_config(backup_path, &committee, key)?;
                 // Any other user can write only where the owner has allowed it.
                 if rustix::process::geteuid().is_root() {
                     check_owner(data_path, data_path)?;
@@ -287,7 +328,7 @@ pub fn restore_backup(
     );
     let ((BackupReport { header, warnings }, role), replaced_paths) =
         replace_state(data_path, |staging_path| {
-            let mut ledger = open_ledger(staging_path, &genesis, storage_key)?;
+            let mut ledger = open_ledger(staging_path, &genesis, storage_key, Disk::default())?;
             ledger.adopt_committee(committee.clone())?;
             let report = copy_ledger(&source, &source_ledger, &mut ledger, handle_progress)?;
             let role = ledger.get_chain_state().registry.get_role(&own_key.get_public_key());
@@ -307,7 +348,7 @@ pub fn restore_backup(
     }
     // Only the restored blocks show the role of an auditor that governance has added.
     // An interrupted restore may have created the directory.
-    let has_initial_config = select_config(backup_path, &committee, own_key.get_public_key())
+    let has_initial_config = select_config(backup_path, &committee, &own_key)
         .is_ok_and(|(config, _)| config == directory.config)
         || directory.config == NodeConfig::default();
     if role == Some(Role::Auditor) && has_initial_config && !directory.config.is_replica {
@@ -325,15 +366,26 @@ pub fn restore_backup(
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.
 fn find_owner(path: &Path) -> Option<PublicKey> {
     let key = read_key_file(&path.join(DataDirectory::KEY_FILE)).map(|key| key.get_public_key());
-    key.ok().or_else(|| parse_text_file(&path.join(OWNER_FILE), |text| text.trim().parse()).ok())
+    key.ok().or_else(|| {
+        parse_regular_file(&path.join(OWNER_FILE), |text| text.trim().parse::<PublicKey>()).ok()
+    })
+}
+
+/// Returns whether the storage secret of the ledger in the snapshot `path` belongs to `key`.
+fn is_snapshot_of_key(path: &Path, committee: &Committee, key: &SecretKey) -> bool {
+    let keys = WrappingKeys { current: key, retired: None };
+    let secrets = SecretFile::new(path).read_secrets(committee, keys).unwrap_or_default();
+    let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
+    secrets.iter().any(|secret| is_ledger_of_key(&ledger_path, secret).unwrap_or(false))
 }
 
 /// A configuration describes one member's host, so that of another member is not taken.
 fn select_config(
     backup_path: &Path,
     committee: &Committee,
-    key: PublicKey,
+    secret_key: &SecretKey,
 ) -> Result<(NodeConfig, ConfigSource)> {
+    let key = secret_key.get_public_key();
     let find_member = |key| {
         let mut members = committee.iter_sets().flat_map(Committee::get_validators);
         members.find(|member| member.validator.public_key == key).map(|member| &member.name)
@@ -346,12 +398,17 @@ fn select_config(
         true => (build_replica_config(), ConfigSource::ReplicaDefaults),
         false => (NodeConfig::default(), ConfigSource::Defaults),
     };
-    let source = match (config_path.try_exists()?, find_owner(backup_path).map(is_own)) {
+    // The key link of a snapshot leads to the key of this host, whoever has made the snapshot.
+    let is_own_backup = match is_irregular_file(&backup_path.join(DataDirectory::KEY_FILE)) {
+        true => Some(is_snapshot_of_key(backup_path, committee, secret_key)),
+        false => find_owner(backup_path).map(is_own),
+    };
+    let source = match (has_regular_file(&config_path)?, is_own_backup) {
         (true, Some(true)) => ConfigSource::OwnBackup,
         (true, None) => ConfigSource::UnknownBackup,
         _ => return Ok(defaults),
     };
-    let config = parse_text_file(&config_path, NodeConfig::from_toml)?;
+    let config = parse_regular_file(&config_path, NodeConfig::from_toml)?;
     let has_other_role = if config.is_replica { find_member(key).is_some() } else { is_auditor };
     Ok(if has_other_role { defaults } else { (config, source) })
 }
@@ -362,7 +419,15 @@ fn build_replica_config() -> NodeConfig {
     NodeConfig { is_replica: true, api_listen_address, ..NodeConfig::default() }
 }
 
+/// A symbolic link in a backup or a snapshot leads to a file of this host, so it counts as missing.
+fn has_regular_file(path: &Path) -> Result<bool> {
+    Ok(!is_irregular_file(path) && path.try_exists()?)
+}
+
 fn find_source_ledger(path: &Path) -> Result<PathBuf> {
+    if path.join(BACKUP_VERSION_FILE).exists() {
+        bind_backup_directory(path)?;
+    }
     let candidates = [path.join(DataDirectory::LEDGER_DIRECTORY), path.to_owned()];
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
     let ledger_path =
@@ -375,7 +440,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
         [BACKUP_VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name))
     {
         if version_path.try_exists()? {
-            parse_text_file(&version_path, check_layout_version)?;
+            parse_regular_file(&version_path, check_layout_version)?;
         }
     }
     Ok(ledger_path)
@@ -384,7 +449,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
 fn read_genesis(path: &Path) -> Result<Genesis> {
     let version_path = path.join(DataDirectory::VERSION_FILE);
     ensure!(version_path.try_exists()?, "{path:?} is not a data directory: it has no version file");
-    parse_text_file(&version_path, check_layout_version)?;
+    parse_regular_file(&version_path, check_layout_version)?;
     Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
 }
 
@@ -402,12 +467,12 @@ fn copy_ledger(
     Ok(BackupReport { header, warnings: source.check_end(&torn_writes)? })
 }
 
-fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey) -> Result<Ledger> {
+fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey, disk: Disk) -> Result<Ledger> {
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
     Ledger::open(
         &path,
         Arc::new(Committee::new(genesis)),
-        LedgerOptions { key, is_copy: true, ..Default::default() },
+        LedgerOptions { key, disk, is_copy: true, ..Default::default() },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
 }

@@ -6,7 +6,11 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kiravale_ledger::{DISCARDED_DIRECTORY, DirectoryKind, INDEX_DIRECTORY, SEGMENT_DIRECTORY};
+use anyhow::Context;
+use kiravale_ledger::{
+    DISCARDED_DIRECTORY, DirectoryKind, INDEX_DIRECTORY, SEGMENT_DIRECTORY, open_regular_file,
+};
+use kiravale_types::text_file::{MAX_TEXT_FILE_BYTES, read_to_limit};
 
 use crate::DataDirectory;
 
@@ -57,6 +61,18 @@ pub(crate) fn measure_disk_spaces(data_path: &Path) -> io::Result<Vec<DiskSpace>
         })
     };
     list_state_directories(data_path).into_iter().map(measure_space).collect()
+}
+
+/// Parses the text of `path`, unless that is a symbolic link or another irregular file.
+pub(crate) fn parse_regular_file<T, E: Into<anyhow::Error>>(
+    path: &Path,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> anyhow::Result<T> {
+    let read_and_parse = || {
+        let file = open_regular_file(path, File::options().read(true))?;
+        parse(str::from_utf8(&read_to_limit(file, MAX_TEXT_FILE_BYTES)?)?).map_err(Into::into)
+    };
+    read_and_parse().with_context(|| format!("cannot read {path:?}"))
 }
 
 /// Returns the entries of `directory` in order, without those of its file system.

@@ -1,0 +1,167 @@
+//! No stored name and no symbolic link makes a command use a file outside its directory.
+
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, lchown, symlink};
+
+use anyhow::Result;
+use kiravale_ledger::{MAC_BYTES, StorageKey};
+use kiravale_types::encoding::encode;
+
+use crate::backup::read_files;
+use crate::compatibility::{THIRD_RELEASE, extract_fixture};
+use crate::support::{Workspace, assert_contains};
+
+const BACKUP: &str = "backup --data-directory cluster/validator-3 --output backup";
+const VERIFY: &str = "audit verify --genesis cluster/genesis.json backup";
+const KEY_PATH: &str = "cluster/validator-3/validator.key";
+const STATEMENT_OFFSET: usize = 40_960;
+
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, THIRD_RELEASE, &["cluster", "backup"]);
+    workspace
+}
+
+fn assert_backup_lacks_key(workspace: &Workspace, key: &str) {
+    for (path, content) in read_files(&workspace.get_path("backup")) {
+        assert!(memchr::memmem::find(&content, key.as_bytes()).is_none(), "{path:?} has the key");
+    }
+}
+
+/// Returns a manifest without a certificate, with a valid MAC and checksum.
+fn encode_manifest(original: &[u8], tails: &[u8]) -> Vec<u8> {
+    // The state, `durable_bytes`, the ledger id and `segment_bytes`.
+    let mut record = [&original[STATEMENT_OFFSET..][..1 + 9 + 32 + 8], &[0], tails].concat();
+    StorageKey::PUBLIC.derive_key("kiravale/ledger-manifest/v4", &()).append_mac(&mut record, 0, 0);
+    [&original[..STATEMENT_OFFSET], &record, &crc32fast::hash(&record).to_le_bytes()].concat()
+}
+
+#[test]
+fn backup_ignores_a_tail_that_names_no_ledger_file() -> Result<()> {
+    for has_manifest in [true, false] {
+        for prefix in ["../../", "segments/../../../", "index/blocks./../../../../", "link/", "/"] {
+            let workspace = create_workspace();
+            if has_manifest {
+                workspace.run_command(BACKUP);
+            }
+            let (key, root) = (workspace.read_file(KEY_PATH), workspace.get_path(""));
+            fs::create_dir_all(workspace.get_path("backup/ledger/index/blocks."))?;
+            let link_path = workspace.get_path("backup/ledger/link");
+            symlink(&root, &link_path)?;
+            let prefix = if prefix == "/" { root.to_str().unwrap() } else { prefix };
+            let mut tails =
+                encode(&vec![(format!("{prefix}{KEY_PATH}"), 0_u64, vec![b'#'; key.len()])]);
+            if has_manifest {
+                let original = fs::read(workspace.get_path("backup/ledger/manifest"))?;
+                workspace.write_file("backup/ledger/manifest", encode_manifest(&original, &tails));
+            } else {
+                let mac_key = StorageKey::PUBLIC.derive_key("kiravale/tail-copy/v2", &());
+                let mac: [u8; MAC_BYTES] = mac_key.compute_mac(0, &[&tails]);
+                tails.extend(mac);
+                workspace.write_file("backup/ledger/tail-copy", tails);
+            }
+            workspace.run_command(BACKUP);
+            assert_eq!(workspace.read_file(KEY_PATH), key, "{prefix}");
+            fs::remove_file(link_path)?;
+            assert_backup_lacks_key(&workspace, &key);
+            workspace.run_command(VERIFY);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn backup_and_restore_refuse_a_linked_directory_of_a_backup() -> Result<()> {
+    for name in ["ledger", "ledger/segments", "ledger/index", "ledger/discarded"] {
+        let workspace = create_workspace();
+        let (path, target) = (workspace.get_path("backup").join(name), workspace.get_path("other"));
+        fs::create_dir_all(&path)?;
+        fs::rename(&path, &target)?;
+        symlink(&target, &path)?;
+        let files = read_files(&target);
+        for command in [BACKUP, "restore --backup backup --data-directory cluster/validator-2"] {
+            assert_contains(&workspace.run_failing_command(command), "is a symbolic link");
+            assert!(read_files(&target) == files, "{name}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_link_to_the_key_copies_or_prints_it() -> Result<()> {
+    let restore = format!("restore --backup backup --data-directory new --key {KEY_PATH}");
+    for name in [
+        "cluster/validator-3/config.toml",
+        "backup/backup-version",
+        "backup/version",
+        "backup/config.toml",
+        "backup/genesis.json",
+        "backup/owner-public-key",
+    ] {
+        let workspace = create_workspace();
+        let (key, path) = (workspace.read_file(KEY_PATH), workspace.get_path(name));
+        for command in [&restore, BACKUP] {
+            _ = fs::remove_file(&path);
+            symlink(workspace.get_path(KEY_PATH), &path)?;
+            let message = String::from_utf8(workspace.build_command(command).output()?.stderr)?;
+            assert!(!message.contains(key.lines().nth(1).unwrap()), "{name}: {message}");
+        }
+        _ = fs::remove_file(&path);
+        assert_backup_lacks_key(&workspace, &key);
+    }
+    Ok(())
+}
+
+#[test]
+fn restore_follows_no_link_of_a_snapshot_to_its_owner() -> Result<()> {
+    let workspace = create_workspace();
+    // A restore gives the ledger the current format, as a start does.
+    workspace.run_command("restore --backup backup --data-directory cluster/validator-3");
+    workspace.write_file("cluster/validator-3/config.toml", "uplink_mbit_s = 123\n");
+    fs::rename(workspace.get_path(KEY_PATH), workspace.get_path("3.key"))?;
+    fs::rename(
+        workspace.get_path("cluster/validator-2/validator.key"),
+        workspace.get_path("2.key"),
+    )?;
+    for (link_index, key_index) in [(2, 2), (2, 3), (3, 2), (3, 3)] {
+        symlink(workspace.get_path(&format!("{link_index}.key")), workspace.get_path(KEY_PATH))?;
+        let name = format!("new-{link_index}-{key_index}");
+        let output = workspace.run_command(&format!(
+            "restore --backup cluster/validator-3 --data-directory {name} --key {key_index}.key"
+        ));
+        let config = workspace.read_file(&format!("{name}/config.toml"));
+        assert_eq!(config.contains("uplink_mbit_s = 123"), key_index == 3, "{name}");
+        assert_eq!(output.contains("default settings"), key_index != 3, "{output}");
+        fs::remove_file(workspace.get_path(KEY_PATH))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_command_executes_the_target_of_another_users_link() -> Result<()> {
+    if !rustix::process::geteuid().is_root() {
+        eprintln!("skipped: only root can give a link to another user");
+        return Ok(());
+    }
+    for (name, command) in
+        [("staged-binary", "doctor"), ("active-binary", "doctor"), ("active-binary", "run")]
+    {
+        let workspace = create_workspace();
+        let [program_path, marker_path] = ["program", "marker"].map(|it| workspace.get_path(it));
+        workspace.write_file("program", format!("#!/bin/sh\ntouch {marker_path:?}\n"));
+        fs::set_permissions(&program_path, fs::Permissions::from_mode(0o700))?;
+        let link_path = workspace.get_path("cluster/validator-3").join(name);
+        symlink(&program_path, &link_path)?;
+        lchown(&link_path, Some(54_321), None)?;
+        if command == "run" {
+            // It ignores an unusable link, and then fails for this.
+            fs::remove_file(link_path.with_file_name("genesis.json"))?;
+        }
+        let arguments = format!("{command} --data-directory cluster/validator-3");
+        let output = workspace.build_command(&arguments).output()?;
+        assert!(!marker_path.exists(), "`{command}` executed the target of {name}");
+        let text = String::from_utf8([output.stdout, output.stderr].concat())?;
+        assert_contains(&text, "belongs to user 54321");
+    }
+    Ok(())
+}
