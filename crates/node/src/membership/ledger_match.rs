@@ -85,9 +85,9 @@ async fn could_vote(
 fn check_storage(integrity: &IntegrityContext, is_key_unused: bool) -> Option<CheckReport> {
     let report = integrity.check_whole_ledger()?;
     let files = integrity.identity_files.lock();
+    let (secret, lock) = (files.secret_file.get_secret(), &files.guard.log_lock);
     if is_key_unused
-        && let Err(error) =
-            replace_lost_log(&files.disk, &files.data_directory, &files.secret_file.get_secret())
+        && let Err(error) = replace_lost_log(&files.disk, &files.data_directory, &secret, lock)
     {
         tracing::error!(%error, "cannot record a Match without a vote log");
         return None;

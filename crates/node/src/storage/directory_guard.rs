@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
+use super::log_lock::VoteLogLock;
 
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
 /// cause a wait, or the recovery that a restart would perform.
@@ -42,6 +43,7 @@ pub(crate) struct DirectoryGuard {
     /// The content of [`HISTORY_FILE`], and whether it has been stored.
     history: Mutex<(Vec<FirstUse>, bool)>,
     pub vote_tracker: VoteTracker,
+    pub log_lock: VoteLogLock,
 }
 
 #[derive(Debug, Clone)]
@@ -73,6 +75,7 @@ impl DirectoryGuard {
             directories: Mutex::default(),
             history: Mutex::default(),
             vote_tracker: VoteTracker::default(),
+            log_lock: VoteLogLock::default(),
         }
     }
 

@@ -13,6 +13,7 @@ use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor};
+use crate::storage::log_lock::VoteLogLock;
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
 /// It is outside the log's directory, so replacing that does not remove it.
@@ -25,16 +26,25 @@ pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) 
     record_upgrade(&Disk::default(), data_path)
 }
 
-/// Replaces a lost log with an empty one. The caller must know that `key` has never voted.
-pub(crate) fn replace_lost_log(disk: &Disk, data_path: &Path, key: &StorageKey) -> io::Result<()> {
+/// Replaces a lost log with an empty one, unless this process has opened the log for votes. The caller
+/// must know that no earlier process has voted with `key`.
+pub(crate) fn replace_lost_log(
+    disk: &Disk,
+    data_path: &Path,
+    key: &StorageKey,
+    lock: &VoteLogLock,
+) -> io::Result<()> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let (mut log, recovery) =
-        VoteLog::open_with_filter(disk.clone(), &path, key, || |_: &Bytes| false)?;
-    if let Recovery::Lost(reason) = recovery {
-        log.rotate::<[Bytes; 0]>([])?;
-        tracing::info!(reason, "created a vote log for a key that has never voted");
-    }
-    Ok(())
+    let replace_log = || {
+        let (mut log, recovery) =
+            VoteLog::open_with_filter(disk.clone(), &path, key, || |_: &Bytes| false)?;
+        if let Recovery::Lost(reason) = recovery {
+            log.rotate::<[Bytes; 0]>([])?;
+            tracing::info!(reason, "created a vote log for a key that has never voted");
+        }
+        Ok(())
+    };
+    lock.run_before_votes(replace_log).unwrap_or(Ok(()))
 }
 
 /// Opens the log of the data directory `data_path`, and returns it with

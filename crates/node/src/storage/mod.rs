@@ -7,6 +7,7 @@ pub mod identity_files;
 mod key_check;
 pub mod key_replacement;
 pub mod ledger_thread;
+pub mod log_lock;
 pub mod log_recovery;
 pub mod log_thread;
 pub mod next_binary;

@@ -106,7 +106,8 @@ pub(super) fn open_vote_log(
 ) -> Result<Option<(VoteLog, Option<Vec<Record>>)>> {
     let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     let disk = &store_log_committee(disk, directory, committee)?;
-    match recover_log(disk, &directory.path, committee, keys, committed_cut) {
+    let open_log = || recover_log(disk, &directory.path, committee, keys, committed_cut);
+    match directory.guard.log_lock.open_for_votes(open_log) {
         Err(error) if has_cause::<LogError>(&error) => Ok(None),
         Err(error) => Err(error).context(format!("cannot open the vote log in {}", path.display())),
         Ok((mut log, records)) => {
@@ -142,7 +143,8 @@ pub(super) fn upgrade_unused_log(
     committee: &Committee,
     keys: &OwnKeys,
 ) -> Result<()> {
-    match upgrade_log(disk, &directory.path, committee, keys) {
+    let convert_log = || upgrade_log(disk, &directory.path, committee, keys);
+    match directory.guard.log_lock.run_before_votes(convert_log).unwrap_or(Ok(())) {
         Err(error) if has_cause::<LogError>(&error) => Ok(()),
         result => {
             result.with_context(|| format!("cannot convert the vote log in {:?}", directory.path))
@@ -152,4 +154,45 @@ pub(super) fn upgrade_unused_log(
 
 fn has_cause<E: std::error::Error + 'static>(error: &io::Error) -> bool {
     error.get_ref().is_some_and(|cause| cause.is::<E>())
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_consensus::StateRecord;
+    use kiravale_types::fixtures::TestConsortium;
+
+    use super::*;
+    use crate::storage::log_recovery::replace_lost_log;
+    use crate::{NodeConfig, init_data_directory};
+
+    /// A candidate's ledger check ends after the seal, between a write of its log and the fsync.
+    #[test]
+    fn late_check_of_a_candidate_leaves_the_open_vote_log_intact() {
+        let TestConsortium { genesis, committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let (path, disk) = (tempfile::tempdir().unwrap(), Disk::default());
+        let path = path.path();
+        init_data_directory(path, &genesis, &validator_keys[0], &NodeConfig::default()).unwrap();
+        let directory = DataDirectory::open(path).unwrap();
+        let keys = directory.load_keys(&committee).unwrap();
+        let finish_check =
+            || replace_lost_log(&disk, path, &keys.storage, &directory.guard.log_lock).unwrap();
+        let open_log =
+            || open_vote_log(&disk, &directory, &committee, &keys, &Cut::new(4)).unwrap().unwrap();
+        std::fs::remove_dir_all(path.join(DataDirectory::VOTE_LOG_DIRECTORY)).unwrap();
+        finish_check();
+        let (mut log, records) = open_log();
+        assert_eq!(records, Some(Vec::new()), "a check before the seal creates the log");
+
+        let file_path = path.join("vote-log/000000000001.log");
+        let expected = [1, 2].map(|counter| Record::State(StateRecord::Started(counter)));
+        for record in &expected {
+            log.append(record.encode()).and_then(|()| log.flush()).unwrap();
+            let content = std::fs::read(&file_path).unwrap();
+            finish_check();
+            assert!(std::fs::read(&file_path).unwrap() == content, "the check wrote to the log");
+            log.sync().unwrap();
+        }
+        drop(log);
+        assert_eq!(open_log().1.unwrap(), expected);
+    }
 }
