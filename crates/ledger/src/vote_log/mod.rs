@@ -29,8 +29,8 @@ use writer::{FileWriter, compute_initial_length};
 use crate::file_system::ignore_not_found;
 use crate::{AppendFile, Disk, FileSystem, StorageKey};
 
-/// Holds the [`SyncMark`] of the last sync. It is never synced itself: an older or invalid mark only
-/// makes recovery detect less.
+/// Holds the [`SyncMark`] of the last sync. It is synced after the log and before a vote is sent, because
+/// nothing that the same fsync covers can tell a torn group from a synced one that has gone bad.
 pub(crate) const SYNC_MARK_FILE: &str = "sync-mark";
 /// The last pruned file, until a rotation reuses it.
 const SPARE_FILE: &str = "spare.tmp";
@@ -177,7 +177,7 @@ impl<F: FileSystem> VoteLog<F> {
         self.run_or_poison(|log| log.writer.as_mut().map_or(Ok(()), FileWriter::write_buffer))
     }
 
-    /// Makes every appended record durable.
+    /// Makes every appended record durable, and then the mark that says so.
     pub fn sync(&mut self) -> io::Result<()> {
         self.run_or_poison(|log| {
             let Some(writer) = &mut log.writer else { return Ok(()) };
@@ -187,6 +187,7 @@ impl<F: FileSystem> VoteLog<F> {
                 absent => absent.insert(log.directory.open_sync_mark()?),
             };
             file.overwrite_start(&writer.get_sync_mark().encode())?;
+            file.sync_data()?;
             log.update_tracker();
             Ok(())
         })
@@ -355,13 +356,19 @@ impl<F: FileSystem> LogDirectory<F> {
         // One byte beyond a mark makes it invalid.
         let read_mark =
             |length: u64| self.file_system.read_prefix(&path, 0..length.min(SYNC_MARK_BYTES + 1));
-        let sync_mark = match self.file_system.measure_file(&path).and_then(read_mark) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            bytes => SyncMark::decode(&bytes?),
+        let length = self.file_system.measure_file(&path);
+        let (sync_mark, has_mark) = match length.and_then(|it| Ok((read_mark(it)?, it))) {
+            Ok((bytes, length)) => (SyncMark::decode(&bytes), length > 0),
+            Err(error) if error.kind() == ErrorKind::NotFound => (None, false),
+            Err(error) => return Err(error),
         };
         self.parse_files(|path| {
             let mut reader = SectorReader::open(&self.file_system, path)?;
-            let last_group = LastGroup::read(&mut reader)?;
+            let mut last_group = LastGroup::read(&mut reader)?;
+            // A mark is torn only after the fsync of its group. One that has gone bad may have named it.
+            if has_mark && sync_mark.is_none() {
+                last_group.synced_length = last_group.end_offset;
+            }
             let file = format::parse_file(
                 |offset| reader.read_part(offset..u64::MAX),
                 last_group,
@@ -431,7 +438,9 @@ impl<F: FileSystem> LogDirectory<F> {
     }
 
     fn open_sync_mark(&self) -> io::Result<F::File> {
-        self.file_system.overwrite_file(&self.path.join(SYNC_MARK_FILE), SYNC_MARK_BYTES)
+        let path = self.path.join(SYNC_MARK_FILE);
+        let file = self.file_system.overwrite_file(&path, SYNC_MARK_BYTES)?;
+        self.sync_names().map(|()| file)
     }
 
     /// Sets aside the files of a lost log, which precede `first_sequence`.

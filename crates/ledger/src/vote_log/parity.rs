@@ -1,9 +1,8 @@
 //! The parity of a file's last group of records (`journal/bugs/bug-k339-unreadable-unsynced-sector.md`).
 //!
-//! After a power loss nothing states whether the last fsync had completed, so a bad sector in the
-//! last group may be a torn write or hold a vote that was sent. Each fsync therefore also covers the
-//! XOR of the group's sectors, in one of two alternating slots near the start of the file. If the
-//! fsync completed, that restores the sector. If it does not restore it, the fsync did not complete.
+//! Each fsync also covers the XOR of its group's sectors, in one of two alternating slots near the
+//! start of the file. That restores one bad sector of the last group. If more are bad, the sync mark
+//! states whether a vote of the group may have been sent.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -47,6 +46,8 @@ pub struct LastGroup {
     pub number: u64,
     /// A lower bound of the file's durable length.
     pub synced_length: u64,
+    /// The offset after the group.
+    pub end_offset: u64,
     /// The offset and the written content of a sector that is unreadable or wrong.
     pub restored_sector: Option<(u64, Bytes)>,
 }
@@ -148,7 +149,8 @@ impl LastGroup {
                 file.limit_unreadable_sectors(group.offsets.clone(), 1)?;
             }
         }
-        Ok(Self { number: group.number, synced_length: group.offsets.start, restored_sector })
+        let Range { start: synced_length, end: end_offset } = group.offsets;
+        Ok(Self { number: group.number, synced_length, end_offset, restored_sector })
     }
 
     /// Returns `part`, the stored bytes from `offset`, with the restored sector.

@@ -107,7 +107,7 @@ fn split_payloads(file: &[u8]) -> Payloads {
 fn cut_at_every_byte_keeps_the_whole_records_through_crashes_in_recovery() {
     let (disk, _) = create_log(3);
     for length in 0..=4 * SECTOR_BYTES {
-        for operation_count in 0..10 {
+        for operation_count in 0..12 {
             let disk = edit_copy(&disk, 1, |bytes| bytes.truncate(length));
             if length < SECTOR_BYTES {
                 assert!(is_lost(&disk));
@@ -116,7 +116,7 @@ fn cut_at_every_byte_keeps_the_whole_records_through_crashes_in_recovery() {
             disk.set_operation_limit(Some(operation_count));
             let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
             let needs_padding = length % SECTOR_BYTES >= RECORD_BYTES;
-            assert_eq!(result.is_ok(), operation_count >= if needs_padding { 9 } else { 7 });
+            assert_eq!(result.is_ok(), operation_count >= if needs_padding { 11 } else { 9 });
             disk.lose_power(length as u64);
             let kept = 0..((length - RECORD_BYTES) / SECTOR_BYTES) as u8;
             let (mut log, recovery) = open_log(&disk);
@@ -279,13 +279,13 @@ fn crash_at_every_operation_keeps_synced_records_and_rotates_atomically() {
         *durable_count = 6;
         pruner.prune()
     };
-    for (operation_count, seed) in (0..32).flat_map(|count| (0..24).map(move |seed| (count, seed)))
+    for (operation_count, seed) in (0..35).flat_map(|count| (0..24).map(move |seed| (count, seed)))
     {
         let (disk, mut log) = create_log(1);
         let mut durable_count = 1;
         disk.set_operation_limit(Some(operation_count));
         let is_complete = run_writer(&mut log, &mut durable_count).is_ok();
-        assert!(is_complete || operation_count < 31);
+        assert!(is_complete || operation_count < 34);
         disk.lose_power(seed);
         disk.set_operation_limit(Some(seed / 2));
         drop(VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY));
@@ -301,14 +301,14 @@ fn crash_at_every_operation_keeps_synced_records_and_rotates_atomically() {
 
 #[test]
 fn reused_file_yields_no_old_record_after_a_crash_at_any_operation() {
-    for (operation_count, seed) in (0..16).flat_map(|count| (0..16).map(move |seed| (count, seed)))
+    for (operation_count, seed) in (0..18).flat_map(|count| (0..16).map(move |seed| (count, seed)))
     {
         let (disk, mut log) = create_log(9);
         log.rotate([build_record(0)]).unwrap().prune().unwrap();
         disk.set_operation_limit(Some(operation_count));
         let is_complete = log.rotate([build_record(1)]).is_ok()
             && log.append(build_record(2)).and_then(|()| log.sync()).is_ok();
-        assert!(is_complete || operation_count < 15);
+        assert!(is_complete || operation_count < 17);
         disk.lose_power(seed);
         if is_complete {
             let reused_bytes = disk.read_file(&get_path(3)).unwrap().len();

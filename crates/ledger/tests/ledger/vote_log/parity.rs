@@ -101,6 +101,35 @@ fn every_state_of_the_sectors_of_one_sync_is_recovered_or_reported() {
 }
 
 #[test]
+fn synced_record_is_not_dropped_silently_after_a_power_loss_and_any_bad_sectors() {
+    let mark_path = Path::new(DIRECTORY).join("sync-mark");
+    for (record_count, seed, is_mark_bad) in itertools::iproduct!([0, 2], 0..8, [false, true]) {
+        let (disk, mut log) = create_log(record_count);
+        let start = log.get_file_bytes() as usize;
+        let record = Bytes::from_iter((0..9000).map(|index| (index % 251) as u8));
+        log.append([record.clone()]).and_then(|()| log.sync()).unwrap();
+        disk.lose_power(seed);
+        let content = disk.read_file(&get_path(1)).unwrap();
+        // The mark and the slots each state the group's end, so one of them stays intact.
+        let slot_offsets = PARITY_AREA.step_by(2 * SECTOR_BYTES).filter(|_| !is_mark_bad);
+        for offsets in (start..content.len()).step_by(SECTOR_BYTES).chain(slot_offsets).powerset() {
+            let (disk, mut bytes) = (disk.copy_files(), content.to_vec());
+            offsets.iter().for_each(|&offset| bytes[offset..][..SECTOR_BYTES].fill(0xa5));
+            disk.write_file(&get_path(1), &bytes);
+            if is_mark_bad {
+                disk.write_file(&mark_path, &[0xa5; 20]);
+            }
+            match open_log(&disk).1 {
+                Recovery::Records(records) => {
+                    assert!(records.last() == Some(&record), "bad sectors at {offsets:?}")
+                }
+                Recovery::Lost(reason) => assert!(offsets.len() > 1, "{reason}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn sync_of_a_short_record_writes_two_sectors() {
     let LastSync { before, after, .. } = LastSync::new(vec![7; 3000], false);
     let sectors = before.chunks(SECTOR_BYTES).zip_longest(after.chunks(SECTOR_BYTES));
@@ -136,12 +165,12 @@ fn record_that_only_a_recovery_has_synced_is_not_dropped_silently() {
 #[test]
 fn restored_sector_survives_a_crash_at_every_operation_of_the_recovery() {
     let sync = LastSync::new(build_record(2).concat(), false);
-    for (operation_count, seed) in itertools::iproduct!(0..10, 0..8) {
+    for (operation_count, seed) in itertools::iproduct!(0..12, 0..8) {
         let disk =
             sync.build_disk(&[SectorState::Written, SectorState::Written, SectorState::Torn]);
         disk.set_operation_limit(Some(operation_count));
         let result = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
-        assert!(result.is_ok() || operation_count < 9);
+        assert!(result.is_ok() || operation_count < 11);
         disk.lose_power(seed);
         assert_eq!(open_log(&disk).1, build_recovery(0..3));
     }
