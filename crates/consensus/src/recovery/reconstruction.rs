@@ -3,13 +3,18 @@
 //! Every quorum contains one of any f + 1 validators. So the logs of f + 1 donors hold the
 //! certificates and the data behind every block that can have committed. A validator that adopts
 //! them, and votes only above them, cannot contradict a commit.
+//!
+//! That holds within one validator set. If a seal has committed, a donor has built it. The set that it
+//! names has then committed nothing only if f + 1 of its own members are donors that never entered it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kiravale_kernel::Verified;
+use kiravale_types::encoding::decode;
+use kiravale_types::governance::SetChange;
 use kiravale_types::{
-    AbortCertificate, Committee, Digest, FaultReport, SecretKey, Signed, ValidatorIndex,
+    AbortCertificate, Committee, Digest, EntryKind, FaultReport, SecretKey, Signed, ValidatorIndex,
     ValidatorSet, Vote, VoteKind,
 };
 
@@ -34,6 +39,10 @@ pub enum ReconstructionError {
         "the donor logs hold the identities or votes of {found} distinct validators, expected at least {expected}"
     )]
     TooFewDonors { found: usize, expected: usize },
+    #[error(
+        "the donor logs hold a seal, so validator set {set_number} may have certified records; {found} of its members are donors, expected at least {expected}"
+    )]
+    TooFewDonorsInNextSet { set_number: u64, found: usize, expected: usize },
 }
 
 /// Returns whether `records` hold a state loss that no Rejoin has ended (D4).
@@ -70,6 +79,7 @@ pub fn reconstruct_log(
         if !records.iter().all(|record| merged.insert_record(committee, record)) {
             return Err(ReconstructionError::InvalidSignature(log_index));
         }
+        merged.donors = merged.donors.union(iter_donors(committee, records).collect());
         if merged.donors.contains(own_index) {
             return Err(ReconstructionError::OwnLog(log_index));
         }
@@ -84,6 +94,7 @@ pub fn reconstruct_log(
     if found < expected {
         return Err(ReconstructionError::TooFewDonors { found, expected });
     }
+    merged.records.iter().try_for_each(|it| check_next_set(committee, merged.donors, it))?;
 
     let MergedLog { records, certificates, skip_certificates, accepted, .. } = merged;
     let mut records: Vec<_> =
@@ -119,6 +130,29 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
     }
 }
 
+/// Fails if `record` is a seal, and a quorum of the set that it names can have voted without `donors`.
+fn check_next_set(
+    committee: &Committee,
+    donors: ValidatorSet,
+    record: &Record,
+) -> Result<(), ReconstructionError> {
+    let Record::State(StateRecord::Block(block)) = record else { return Ok(()) };
+    let seal =
+        block.inputs.system_entry.as_ref().filter(|it| it.get_kind() == EntryKind::SetChange);
+    let change = seal.and_then(|seal| decode::<SetChange>(seal.get_payload()).ok());
+    let Some(change) = change.filter(|it| it.number > committee.get_number()) else {
+        return Ok(());
+    };
+    let names = donors.iter().map(|donor| &committee.get_validators()[donor.as_usize()].name);
+    let found = names.filter(|&name| change.validators.iter().any(|it| it.name == *name)).count();
+    let expected = change.get_weak_quorum();
+    if found < expected {
+        let set_number = change.number;
+        return Err(ReconstructionError::TooFewDonorsInNextSet { set_number, found, expected });
+    }
+    Ok(())
+}
+
 /// D3, offline: returns the index of a log that ends before a vote of its validator in another log.
 fn find_outdated_log(
     committee: &Committee,
@@ -131,7 +165,7 @@ fn find_outdated_log(
         witness
     }));
     donor_logs.iter().zip(&witnesses).position(|(records, donor_witness)| {
-        let Some(donor) = records.iter().find_map(|record| find_donor(committee, record)) else {
+        let Some(donor) = iter_donors(committee, records).next() else {
             return false;
         };
         let last_slot =
@@ -155,23 +189,32 @@ fn find_outdated_log(
     })
 }
 
-/// Returns the validator whose log holds `record`, if `record` shows it.
-fn find_donor(committee: &Committee, record: &Record) -> Option<ValidatorIndex> {
-    match record {
-        Record::State(StateRecord::LogIdentity(identity)) => find_owner(committee, identity),
+/// Yields the validator whose log holds `records`, once for each record that shows it.
+fn iter_donors(committee: &Committee, records: &[Record]) -> impl Iterator<Item = ValidatorIndex> {
+    let has_entered = Record::build_set_marker(committee).is_none_or(|it| records.contains(&it));
+    records.iter().filter_map(move |record| match record {
+        Record::State(StateRecord::LogIdentity(it)) => find_owner(committee, it, has_entered),
         Record::State(StateRecord::Message(message)) => Some(message.get_vote()?.signer),
         _ => None,
-    }
+    })
 }
 
 /// Returns the validator of `committee` whose member signed `identity`, in this set or an earlier one.
-fn find_owner(committee: &Committee, identity: &Signed<LogIdentity>) -> Option<ValidatorIndex> {
-    let mut sets = committee.iter_sets();
+///
+/// A member's new key may have voted with another log, on a rebuilt machine or after a removal. So the
+/// identity of a retired key counts only if its log `has_entered` this set.
+fn find_owner(
+    committee: &Committee,
+    identity: &Signed<LogIdentity>,
+    has_entered: bool,
+) -> Option<ValidatorIndex> {
     let set =
-        sets.find(|set| set.get_number() == identity.body.set_number && set.verify(identity))?;
-    let name = &set.get_validators()[identity.signer.as_usize()].name;
-    let mut members = committee.iter_validators().zip(committee.get_validators());
-    members.find_map(|(index, member)| (member.name == *name).then_some(index))
+        committee.get_set_by_number(identity.body.set_number).filter(|it| it.verify(identity))?;
+    let signer = &set.get_validators()[identity.signer.as_usize()];
+    match has_entered {
+        true => committee.find_member_index(signer.id),
+        false => committee.find_validator(&signer.validator.public_key),
+    }
 }
 
 #[derive(Default)]
@@ -191,7 +234,6 @@ struct MergedLog {
 impl MergedLog {
     /// Returns whether the signatures in `record` are valid. The core verifies batches itself.
     fn insert_record(&mut self, committee: &Committee, record: &Record) -> bool {
-        self.donors = self.donors.union(find_donor(committee, record).into_iter().collect());
         let digest = match record {
             Record::Batch(batch) => batch.get_id().digest,
             Record::State(StateRecord::Block(block)) => block.header.compute_hash(),

@@ -57,11 +57,18 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         })
     };
     let donor_logs = donor_paths.iter().map(read_donor_log).collect::<Result<Vec<_>>>()?;
+    let set_number = committee.get_number();
     let records = reconstruct_log(&committee, (own_index, &keys.secret), &donor_logs)
         .map_err(|error| match error {
             ReconstructionError::TooFewDonors { expected, .. } if donor_logs.len() >= expected => anyhow!(
-                "{error}; a log of an earlier release has no identity, so start and stop each such \
-                 donor once with this release, and copy all logs again"
+                "{error}; only members of validator set {set_number} count, each with the log of its \
+                 current key; a log of an earlier release has no identity, so start and stop each \
+                 such donor once with this release, and copy all logs again"
+            ),
+            ReconstructionError::TooFewDonorsInNextSet { .. } => anyhow!(
+                "{error}; pass the logs of all donors, and copy the newest ledger/{} of any member \
+                 into one of them",
+                ValidatorSetHistory::FILE_NAME
             ),
             _ => error.into(),
         })

@@ -269,7 +269,8 @@ impl DataDirectory {
         load_committee(&self.path.join(Self::LEDGER_DIRECTORY), self.load_log_committee())
     }
 
-    /// Returns the set in which the vote log was last opened. It survives the loss of the ledger.
+    /// Returns the set in which the vote log was last opened, or a later one without its key. It survives
+    /// the loss of the ledger.
     pub(crate) fn load_log_committee(&self) -> Arc<Committee> {
         let first_set = Arc::new(Committee::new(&self.genesis));
         load_committee(&self.path.join(Self::VOTE_LOG_DIRECTORY), first_set)

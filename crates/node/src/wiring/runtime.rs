@@ -29,7 +29,7 @@ use crate::common::faults::CoreFaults;
 use crate::common::membership::OwnMembership;
 use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::membership::Follower;
-use crate::storage::data_directory::{OwnKeys, find_own_index};
+use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
 use crate::storage::ledger_thread::LedgerCommand;
 use crate::storage::log_thread::run_log_thread;
@@ -193,6 +193,12 @@ fn recover_core(
     let Some(own_index) =
         own_index.filter(|_| !is_ledger_behind && chain_state.find_later_protocol().is_none())
     else {
+        // A removed member's log must show `reconstruct-log` that its set has ended (D6).
+        let has_log = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY).is_dir();
+        if has_log && own_index.is_none() && find_own_descriptor(committee, &keys.secret).is_some()
+        {
+            store_log_committee(disk, directory, committee)?;
+        }
         return upgrade_unused_log(disk, directory, committee, keys).map(|()| None);
     };
     let Some((log, records)) = open_vote_log(disk, directory, committee, keys, &chain_state.cut)?

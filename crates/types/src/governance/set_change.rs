@@ -63,6 +63,11 @@ pub enum SetChangeError {
 }
 
 impl SetChange {
+    /// Returns f + 1 of the new set.
+    pub fn get_weak_quorum(&self) -> usize {
+        self.validators.len() - crate::committee::compute_quorum(self.validators.len()) + 1
+    }
+
     /// Verifies that `certificate` proves the seal that retires `outgoing`, and decodes it.
     pub(crate) fn verify_certificate(
         outgoing: &Committee,
