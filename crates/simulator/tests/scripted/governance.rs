@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Event, Message, OptimisticProposal, Phase};
+use kiravale_consensus::{
+    Event, Message, OptimisticProposal, Phase, Record, StateRecord, decode_log, is_state_lost,
+};
 use kiravale_simulator::{Disk, NodeId};
 use kiravale_types::encoding::encode;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, SetChange};
@@ -146,6 +148,26 @@ fn state_loss_outlasts_a_set_change() {
         assert_eq!(script.read_status(3).phase, Phase::Rejoining);
         script.deliver_all();
         wait_for_set(script, &[3], 1)
+    });
+}
+
+/// D4: only a replay carries the record of the loss into the new set. Peers may reveal the loss again,
+/// so the replay is also checked alone.
+#[test]
+fn state_loss_outlasts_a_restart_after_a_set_change() {
+    run_bft(|script| {
+        script.drop_packets(|packet| matches!(packet.get_message(), Some(Message::Rejoin(_))));
+        script.replace_disk(3, Disk::new_empty());
+        script.start_node(3)?;
+        let action = script.prepare_rotation(0);
+        pass_action(script, action, &[0, 1, 2])?;
+        script.wait_until("node 3 is in set 1", |script| script.get_set_number(3) == Some(1))?;
+        let payload = Record::State(StateRecord::StateLost).encode().concat().into();
+        assert!(is_state_lost(&decode_log(vec![payload], script.get_newest_set()).unwrap()));
+        script.restart_after_power_loss(&[3], Duration::ZERO)?;
+        script.run_for_ms(2000)?;
+        assert_eq!(script.read_status(3).phase, Phase::Rejoining);
+        Ok(())
     });
 }
 
