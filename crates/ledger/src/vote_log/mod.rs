@@ -162,6 +162,19 @@ impl<F: FileSystem> VoteLog<F> {
         }))
     }
 
+    /// Fails if this process may not read the newest file in `directory`, or if that has a later
+    /// version. It changes no file, and leaves any other failure to [`VoteLog::open`].
+    pub fn check_access(file_system: F, directory: &Path) -> io::Result<()> {
+        let directory = LogDirectory { file_system, path: directory.to_owned() };
+        let read_header = || {
+            let Some(sequence) = directory.list_sequences()?.pop() else { return Ok(None) };
+            let (path, offsets) = (directory.get_path(sequence), 0..FILE_HEADER_BYTES as u64);
+            FileHeader::decode(&directory.file_system.read_prefix(&path, offsets)?)
+        };
+        let kinds = [ErrorKind::PermissionDenied, ErrorKind::Unsupported];
+        read_header().err().filter(|error| kinds.contains(&error.kind())).map_or(Ok(()), Err)
+    }
+
     /// Appends one record, the concatenation of `parts`. It may stay in memory until
     /// [`VoteLog::flush`] or [`VoteLog::sync`].
     pub fn append(&mut self, parts: impl AsRef<[Bytes]>) -> io::Result<()> {

@@ -51,6 +51,24 @@ pub(crate) async fn bind_listeners(
     Ok(listeners)
 }
 
+/// Fails if a configured address cannot be bound. A registered one never refuses a start.
+pub(super) async fn check_configured_addresses(
+    config: &NodeConfig,
+    committee: &Committee,
+    key: &SecretKey,
+) -> Result<()> {
+    // Each stays bound, because the two may be equal.
+    let mut listeners = Vec::new();
+    for port in [Port::Peer, Port::Api] {
+        if let Some(address @ ListenAddress::Configured(_)) =
+            port.find_address(config, committee, key, None)
+        {
+            listeners.push(address.bind_listener().await?);
+        }
+    }
+    Ok(())
+}
+
 /// Yields the connections of the last listener in `listeners`. It never ends.
 pub(super) fn accept_streams(
     listeners: mpsc::UnboundedReceiver<Option<TcpListener>>,

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kiravale_client::Consortium;
 use kiravale_consensus::{LogError, Record};
 use kiravale_ledger::{
@@ -12,10 +12,12 @@ use kiravale_ledger::{
     store_committee, try_load_committee,
 };
 use kiravale_network::SetExchange;
+use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Committee, Cut};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
+use super::listeners::check_configured_addresses;
 use super::node::Environment;
 use crate::DataDirectory;
 use crate::common::membership::create_client;
@@ -25,6 +27,27 @@ use crate::storage::log_recovery::{has_earlier_start, recover_log, track_votes, 
 
 /// After this time without a later set, the start fails with [`MissingSetChange`].
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Finds the reasons for a refusal that would otherwise show after the ledger's recovery, which writes.
+pub(super) fn check_start(environment: &Environment, runtime: &Runtime) -> Result<()> {
+    let Environment { directory, disk, .. } = environment;
+    let committee = directory.load_committee();
+    let key = read_key_file(&directory.path.join(DataDirectory::KEY_FILE))?;
+    let key = directory.find_rotated_key(&committee, &key).unwrap_or(key);
+    if committee.find_validator(&key.get_public_key()).is_some() {
+        refuse_replica(directory)?;
+        let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+        VoteLog::check_access(disk.clone(), &path)
+            .with_context(|| format!("cannot open the vote log in {}", path.display()))?;
+    }
+    runtime.block_on(check_configured_addresses(&directory.config, &committee, &key))
+}
+
+/// Fails if `directory`, whose key is in the validator set, is configured as a replica.
+pub(super) fn refuse_replica(directory: &DataDirectory) -> Result<()> {
+    ensure!(!directory.config.is_replica, "is_replica is set, but the key is a validator's");
+    Ok(())
+}
 
 /// Opens the ledger, and returns it with the validator's keys in its newest validator set. If its
 /// validator-set history is damaged, the peers supply the changes.

@@ -18,7 +18,10 @@ use tokio::sync::oneshot;
 use tracing::field::display;
 
 use super::node::Environment;
-use super::resources::{open_ledger, open_vote_log, store_log_committee, upgrade_unused_log};
+use super::resources::{
+    check_start, open_ledger, open_vote_log, refuse_replica, store_log_committee,
+    upgrade_unused_log,
+};
 use super::services::{Services, build_runtime};
 use super::set_tasks::SetTasks;
 use super::worker::Worker;
@@ -48,6 +51,7 @@ impl NodeRuntime {
     /// Recovers the ledger and the vote log, and starts every thread.
     pub fn start(environment: &Environment) -> Result<Self> {
         let api_runtime = build_runtime("api")?;
+        check_start(environment, &api_runtime)?;
         let (ledger, keys) = {
             let _runtime_context = api_runtime.enter();
             open_ledger(environment, &api_runtime)?
@@ -184,10 +188,9 @@ fn recover_core(
         tracing::error!(%error, "cannot vote until a quorum rotates the validator key again");
         None
     });
-    ensure!(
-        !directory.config.is_replica || own_index.is_none(),
-        "is_replica is set, but the key is a validator's"
-    );
+    if own_index.is_some() {
+        refuse_replica(directory)?;
+    }
     let chain_state = reader.get_chain_state();
     let is_ledger_behind = chain_state.registry.get_set_number() < committee.get_number();
     let Some(own_index) =

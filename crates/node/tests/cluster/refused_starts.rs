@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -126,6 +127,53 @@ fn start_with_a_wrong_key_or_genesis_changes_no_file() {
     fs::remove_dir_all(cluster.get_path(SUBJECT).join(DataDirectory::LEDGER_DIRECTORY)).unwrap();
     let cases = list_identity_cases(&cluster);
     run_cases(&mut cluster, cases);
+    assert_subject_votes_with_its_log(cluster);
+}
+
+/// Returns the file `name` with version 99 in byte 7, and with the checksum of the first `length` bytes.
+fn build_version_case(cluster: &Cluster, name: &str, length: Option<usize>) -> RefusalCase {
+    let mut content = fs::read(cluster.get_path(SUBJECT).join(name)).unwrap();
+    let length = length.unwrap_or(content.len() - 4);
+    content[7] = 99;
+    let checksum = crc32fast::hash(&content[..length]);
+    content[length..][..4].copy_from_slice(&checksum.to_le_bytes());
+    build_case(name, content, "version 99")
+}
+
+#[test]
+fn start_that_is_refused_for_any_other_reason_changes_no_file() {
+    let mut cluster = start_cluster_without_subject();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut cases = vec![
+        build_case(DataDirectory::VERSION_FILE, "99\n", "unsupported layout version"),
+        build_case(DataDirectory::CONFIG_FILE, "unknown_setting = 1", "unknown_setting"),
+        build_case(DataDirectory::CONFIG_FILE, "is_replica = true", "is_replica"),
+        build_case(DataDirectory::GENESIS_FILE, "{", DataDirectory::GENESIS_FILE),
+        build_case(DataDirectory::KEY_FILE, "no key", DataDirectory::KEY_FILE),
+        build_version_case(&cluster, "ledger/format", None),
+        build_version_case(&cluster, "vote-log/000000000001.log", Some(40)),
+    ];
+    for name in ["version", "config.toml", "genesis.json", "validator.key"] {
+        cases.push(RefusalCase { name: name.to_owned(), content: None, expected_text: name });
+    }
+    for port in ["metrics", "peer", "api"] {
+        let config = format!("{port}_listen_address = \"{address}\"");
+        cases.push(build_case(DataDirectory::CONFIG_FILE, config, "in use"));
+    }
+    run_cases(&mut cluster, cases);
+
+    let path = cluster.get_path(SUBJECT);
+    let directory = DataDirectory::open(&path).unwrap();
+    assert_start_changes_no_file(&mut cluster, "lock", "locked by another process");
+    drop(directory);
+    #[cfg(feature = "fault-injection")]
+    for name in ["storage-secret", "ledger/format", "ledger/certificates"] {
+        use kiravale_ledger::{FileFault, FileOperation};
+        let (path, operation) = (path.join(name), FileOperation::Open);
+        let _fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
+        assert_start_changes_no_file(&mut cluster, name, "cannot");
+    }
     assert_subject_votes_with_its_log(cluster);
 }
 
