@@ -19,7 +19,7 @@ def test_commits_resume_with_a_torn_sector_in_most_logs(new_devnet: Devnet, has_
     paths = [devnet.stop_devnet_validator(validator) for validator in validators]
     with ExitStack() as stack:
         for validator, path in enumerate(paths):
-            # The mark is never synced, so a power loss can remove it.
+            # Earlier releases never sync the mark, so a power loss can remove theirs.
             if not has_mark:
                 (path / "vote-log/sync-mark").unlink()
             with max(path.glob("vote-log/*.log")).open("r+b") as file:
