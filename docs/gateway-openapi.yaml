@@ -216,6 +216,10 @@ components:
               name: { type: string }
               expected_version: { $ref: "#/components/schemas/Version" }
               writers: { $ref: "#/components/schemas/Writers" }
+        version_observed:
+          description: States that a certificate or a read has shown each expected_version. One above 0 needs this or `after`
+          type: boolean
+          default: false
     Outcome:
       type: object
       additionalProperties: false

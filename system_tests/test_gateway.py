@@ -104,13 +104,14 @@ def test_the_loser_of_a_race_gets_a_certified_rejection(devnet: Devnet, gateway:
     release = {"name": name, "expected_version": 1, "writers": "nobody"}
     gateway.submit_record("due", streams=[creation])
     with Gateway(devnet, f"--key={devnet.path}/keys/client-1.key") as rival:
-        winner = rival.submit_record("release", streams=[release])
-    loser = gateway.submit_record("release", 409, streams=[release])
+        winner = rival.submit_record("release", streams=[release], version_observed=True)
+    loser = gateway.submit_record("release", 409, streams=[release], version_observed=True)
     assert (winner["streams"][0]["version"], loser["error"]) == (2, "stream_rejected")
     assert loser["rejection"]["last_position"] == winner["position"]
     assert loser["rejection"]["last_writer"] == "member-1"
     assert "by member-1" in verify_certificate(devnet, loser)
-    assert gateway.submit_record("release", 409, streams=[release])["position"] == loser["position"]
+    retry = gateway.submit_record("release", 409, streams=[release], version_observed=True)
+    assert retry["position"] == loser["position"]
     assert gateway.call_route("/v1/records?idempotency_key=release")[0] == 409
     assert gateway.read_route(f"/v1/records/{loser['position']}")["kind"] == "rejection"
     stream = gateway.read_route(f"/v1/streams/{quote(name, safe='')}")
@@ -336,7 +337,27 @@ def test_an_update_fails_behind_a_rejection_that_no_caller_received(new_devnet: 
         with new_devnet.pause_validators(2, 3):
             gateway.submit_record("first", 504, streams=[first])
         wait_until(lambda: gateway.get_usage("pending_records") == 0)
-        assert gateway.submit_record("next", 424, streams=[second])["error"] == "predecessor_failed"
+        with Gateway(new_devnet) as other:
+            for replica in [gateway, other]:
+                refusal = replica.submit_record("next", 400, streams=[second])
+                assert "version_observed" in refusal["message"]
+                failure = replica.submit_record("next", 424, streams=[second], after="first")
+                assert failure["error"] == "predecessor_failed"
+        assert gateway.read_route("/v1/streams/title")["version"] == 1
+
+
+def test_an_update_waits_only_for_the_record_that_its_after_names(devnet: Devnet) -> None:
+    first, second, third = ({"name": "reversed", "expected_version": it} for it in range(3))
+    with Gateway(devnet) as gateway, ThreadPoolExecutor() as executor:
+        gateway.submit_record("issued", 400, streams=[first | {"writers": ["misspelled"]}])
+        successor = executor.submit(
+            gateway.submit_record, "amended", streams=[second], after="issued"
+        )
+        wait_until(lambda: gateway.get_usage("pending_records") == 1)
+        gateway.submit_record("issued", streams=[first])
+        assert successor.result()["streams"][0]["version"] == 2
+        gateway.submit_record("amended", 409, streams=[second], after="issued", payload="changed")
+        gateway.submit_record("paid", streams=[third], after="amended")
 
 
 def test_a_read_only_client_key_gets_status_403(new_devnet: Devnet) -> None:

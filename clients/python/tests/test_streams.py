@@ -106,10 +106,24 @@ def test_a_subscription_selects_the_streams_of_a_member(devnet: Devnet) -> None:
     assert received == entries[1:3]
 
 
+def build_pipeline(name: str, length: int) -> list[Record]:
+    """Each update names the previous one as `after`."""
+    records = [build_record(StreamUpdate(name, 0))]
+    for version in range(1, length):
+        record = build_record(StreamUpdate(name, version))
+        records.append(replace(record, after=records[-1].request_id))
+    return records
+
+
+def create_rival_streams(devnet: Devnet, *names: str) -> None:
+    with devnet.open_client("client-1") as rival:
+        rival.submit_many([build_record(StreamUpdate(name, 0, "anyone")) for name in names])
+
+
 def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: Devnet) -> None:
     async def submit_updates() -> int:
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            calls = [client.submit(build_record(StreamUpdate("calls", it))) for it in range(20)]
+            calls = [client.submit(record) for record in build_pipeline("calls", 20)]
             await asyncio.gather(*reversed(calls))
             return (await client.get_stream("calls")).version
 
@@ -117,11 +131,16 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
 
 
 @pytest.mark.parametrize("method", ["submit", "start_submission", "submit_many"])
-def test_an_update_behind_an_unread_failure_is_not_recorded(devnet: Devnet, method: str) -> None:
+def test_reading_a_failure_admits_no_update_behind_it(devnet: Devnet, method: str) -> None:
     async def submit_updates() -> None:
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            rival, first, second = (build_record(StreamUpdate(method, it)) for it in [0, 0, 1])
-            await client.submit(rival)
+
+            async def check_refusals() -> None:
+                with pytest.raises(PredecessorFailedError):
+                    await client.submit(second)
+                with pytest.raises(FormatError, match="version_observed"):
+                    await client.submit(replace(second, after=None))
+
             outcome: Awaitable[object]
             if method == "start_submission":
                 outcome = await client.start_submission(first)
@@ -129,22 +148,51 @@ def test_an_update_behind_an_unread_failure_is_not_recorded(devnet: Devnet, meth
                 outcome = (
                     client.submit(first) if method == "submit" else client.submit_many([first])
                 )
-            # The rejection arrives meanwhile.
-            for _ in range(3):
-                await client.submit(build_record())
-            for _ in range(2):
-                with pytest.raises(PredecessorFailedError):
-                    await client.submit(second)
+            await check_refusals()
             with pytest.raises(StreamRejectedError):
                 await outcome
-            await client.submit(second)
+            await check_refusals()
+            assert (await client.get_stream(method)).version == 1
+            await check_refusals()
+            await client.submit(replace(second, after=None, version_observed=True))
 
+    create_rival_streams(devnet, method)
+    first, second = build_pipeline(method, 2)
     asyncio.run(submit_updates())
 
 
-def test_an_update_passes_a_failure_that_was_raised_but_none_of_its_batch(devnet: Devnet) -> None:
+@pytest.mark.parametrize("is_sent", [False, True])
+def test_no_update_passes_one_whose_batch_raised_another_error(
+    devnet: Devnet, is_sent: bool
+) -> None:
+    name = f"sent-{is_sent}"
+    create_rival_streams(devnet, name, f"{name}-other")
+    failing = build_record(StreamUpdate(f"{name}-other" if is_sent else "invalid ", 0))
+    padding = [build_record() for _ in range(0 if is_sent else 200)]
+    with devnet.open_client() as client:
+        with pytest.raises(StreamRejectedError if is_sent else FormatError):
+            client.submit_many([failing, *padding, build_record(StreamUpdate(name, 0))])
+        with pytest.raises(FormatError, match="version_observed"):
+            client.submit(build_record(StreamUpdate(name, 1)))
+        assert client.get_stream(name).version == 1
+
+
+def test_after_covers_the_content_of_an_update_in_a_generator(devnet: Devnet) -> None:
+    async def submit_updates() -> list[object]:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit_many([first, second])
+            records = (it for it in [first, replace(second, payload=b"changed")])
+            calls = client.submit_many(records), client.submit(third)
+            return list(await asyncio.gather(*calls, return_exceptions=True))
+
+    first, second, third = build_pipeline("generator", 3)
+    assert list(map(type, asyncio.run(submit_updates()))) == [ConflictError, PredecessorFailedError]
+
+
+def test_an_observed_version_passes_a_failure_but_not_in_its_batch(devnet: Devnet) -> None:
     rival, first, second = (build_record(StreamUpdate("batch", it)) for it in [0, 0, 1])
     conflict = replace(first, request_id=rival.request_id, payload=b"changed")
+    second = replace(second, version_observed=True)
     with devnet.open_client() as client:
         client.submit(rival)
         with pytest.raises(ConflictError):

@@ -1,12 +1,10 @@
 //! The client of one key.
 
-use std::panic::resume_unwind;
-use std::pin::pin;
-use std::sync::{Arc, Weak};
+mod chained_calls;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{maybe_done, poll_immediate};
 use futures::stream::BoxStream;
 use kiravale_types::evidence::{Evidence, Standing};
 use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
@@ -15,13 +13,12 @@ use kiravale_types::{
     RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::coop::consume_budget;
-use tokio::task::{JoinSet, unconstrained, yield_now};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+pub use self::chained_calls::SubmissionBatch;
 use crate::connection::Identity;
 use crate::evidence::submit_evidence;
-use crate::ordering::{ChainKey, Chains, Dependency, EntryGuard, Prerequisites};
+use crate::ordering::{Chains, Dependency, Scope};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SubmissionTask};
 use crate::validator_client::ConnectionPool;
@@ -49,11 +46,15 @@ pub struct Record {
     /// Opaque content, at most [`kiravale_types::limits::MAX_PAYLOAD_BYTES`].
     pub payload: Bytes,
     /// The id of a record of the same member that must precede this one, whichever client submits it.
-    /// Until that is recorded this one is retried, and may expire. Ordered mode does not allow it.
+    /// Until that is recorded this one is retried, and may expire. If that is rejected, this one fails with
+    /// [`Error::PredecessorFailed`]. Ordered mode does not allow it.
     pub after: Option<RequestId>,
     /// Up to 8 streams that the record updates. If a condition of one fails, none changes, and the
     /// submission ends with [`Error::StreamRejected`].
     pub streams: Vec<StreamUpdate>,
+    /// States that a certificate or a read has shown each expected version. An expected version above 0
+    /// needs this, `after`, or an earlier update of its stream in a [`SubmissionBatch`] or in ordered mode.
+    pub version_observed: bool,
     /// The members and auditors for whom the payload is encrypted, besides the sender's member. With
     /// `None`, every member can read it.
     pub recipients: Option<Vec<String>>,
@@ -68,6 +69,8 @@ struct Shared {
     /// Makes calls wait for `capacity` in the order of their chain. Otherwise later records could
     /// hold every permit while they wait for an earlier one.
     call_order: Mutex<()>,
+    /// Its channel closes with the client, which ends the tasks of its updates.
+    lifetime: watch::Sender<()>,
 }
 
 impl Record {
@@ -81,6 +84,7 @@ impl Record {
             payload: payload.into(),
             after: None,
             streams: Vec::new(),
+            version_observed: false,
             recipients: None,
         }
     }
@@ -96,12 +100,30 @@ impl Record {
         self
     }
 
+    /// Sets [`Record::version_observed`].
+    pub fn with_version_observed(self) -> Self {
+        Self { version_observed: true, ..self }
+    }
+
     /// Sets [`Record::recipients`].
     pub fn with_recipients(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { recipients: Some(names.into_iter().map(Into::into).collect()), ..self }
     }
 
-    fn check_after(&self) -> Result<(), Error> {
+    /// A version number identifies no record: a rival may make the one that the caller expects from its own
+    /// update. `has_base` returns whether an earlier update of the same batch or order makes it.
+    pub(crate) fn check_version_source(
+        &self,
+        has_base: impl Fn(&StreamUpdate) -> bool,
+    ) -> Result<(), Error> {
+        let is_stated = self.version_observed || self.after.is_some();
+        match self.streams.iter().find(|it| it.expected_version > Some(0) && !has_base(it)) {
+            Some(update) if !is_stated => Err(Error::VersionSource(update.name.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_after(&self) -> Result<(), Error> {
         match self.after {
             Some(id) if id == self.request_id => Err(Error::After("it equals request_id")),
             Some(id) if id.is_label() => Err(Error::After("it has the form of a label")),
@@ -161,7 +183,8 @@ impl Client {
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         tokio::spawn(SubmissionTask::new(reader.clone(), home_member).run(job_receiver));
         let (capacity, call_order) = (Arc::new(capacity), Mutex::new(()));
-        Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order }))
+        let lifetime = watch::Sender::new(());
+        Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order, lifetime }))
     }
 
     /// Opens and authenticates the connection to the home validator now.
@@ -179,17 +202,20 @@ impl Client {
     /// waits while `max_pending_requests` submissions are pending. It fails only if `record` is
     /// invalid or cannot be signed: the [`Submission`] returns every other error.
     ///
-    /// An update of a stream builds on this client's update of the previous version, unless that one's
-    /// [`Submission`] has already returned. If that one fails, it fails with [`Error::PredecessorFailed`].
+    /// If the `after` of a stream update names another of this client, it builds on the content of that
+    /// call, and fails with [`Error::PredecessorFailed`] if that is rejected, expires or conflicts.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
+        self.queue_record(record, Scope::Call(None)).await
+    }
+
+    /// Like [`Client::submit`], for a service whose callers share a client. Outside ordered mode, no other
+    /// call affects the outcome: `after` names only an id in the ledger.
+    pub async fn submit_isolated(&self, record: Record) -> Result<CommitCertificate, Error> {
         if self.get_identity().config.is_ordered {
-            self.queue_ordered_record(Some(ChainKey::Client), record).await
-        } else if !record.streams.is_empty() {
-            record.check_after()?;
-            self.queue_ordered_record(None, record).await
-        } else {
-            self.queue_unordered_record(record).await
+            return self.submit(record).await;
         }
+        record.check_version_source(|_| false)?;
+        self.queue_unordered_record(record).await?.await
     }
 
     /// In ordered mode, returns the ids of the failed and refused records, in the order in which
@@ -213,7 +239,8 @@ impl Client {
     }
 
     /// Like [`Client::start_submission`], for a row of a file. The rows of each trade are ordered,
-    /// except those with `is_recorded`, whose ids are in the ledger.
+    /// except those with `is_recorded`, whose ids are in the ledger. Each update builds on the preceding
+    /// row of its stream, and the first one's version counts as observed.
     pub async fn start_row_submission(
         &self,
         record: Record,
@@ -223,102 +250,22 @@ impl Client {
         if is_recorded && record.streams.is_empty() {
             return self.queue_unordered_record(record).await;
         }
-        self.queue_ordered_record(Some(ChainKey::Trade(record.trade_id.as_str().into())), record)
-            .await
+        self.queue_chained_record(record, Scope::Row).await
+    }
+
+    async fn queue_record(&self, record: Record, scope: Scope) -> Result<Submission, Error> {
+        if self.get_identity().config.is_ordered {
+            self.queue_chained_record(record, Scope::Ordered).await
+        } else if !record.streams.is_empty() {
+            self.queue_chained_record(record, scope).await
+        } else {
+            self.queue_unordered_record(record).await
+        }
     }
 
     async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
-        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit))
-    }
-
-    /// Polls `future` once, and then in a task until this call is dropped. Otherwise a call that is no
-    /// longer polled would block its chain. It returns `None` at a shutdown.
-    async fn continue_in_task<T: Send + 'static>(
-        &self,
-        future: impl Future<Output = T> + Send + 'static,
-    ) -> Option<T> {
-        let mut future = Box::pin(future);
-        if let Some(output) = poll_immediate(&mut future).await {
-            return Some(output);
-        }
-        let mut task = JoinSet::new();
-        task.spawn_on(future, &self.0.chains.runtime);
-        match task.join_next().await? {
-            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
-            result => result.ok(),
-        }
-    }
-
-    async fn queue_ordered_record(
-        &self,
-        key: Option<ChainKey>,
-        mut record: Record,
-    ) -> Result<Submission, Error> {
-        let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
-        let (caller, submission) = Submission::open_channel();
-        let mut submission = Submission { _jobs: Some(jobs.clone()), ..submission };
-        let mut permit = Box::pin(maybe_done(unconstrained(capacity.clone().acquire_owned())));
-        let chain_takes_after = key != Some(ChainKey::Client);
-        let entry = {
-            let _guard = call_order.lock();
-            // The first poll enters the semaphore's queue.
-            permit.as_mut().now_or_never();
-            chains.add_call(key, &record, caller, &mut submission)
-        };
-        submission.is_retry = entry.is_none();
-        submission.record = (submission.is_retry || !record.streams.is_empty())
-            .then(|| Box::new((record.clone(), self.0.reader.pool.identity.clone())));
-        let Some((entry, prerequisites)) = entry else {
-            drop(permit);
-            if !submission.outcome.is_empty() {
-                // A caller that retries at once must not starve the task that ends the failure.
-                yield_now().await;
-            }
-            return self.resolve_updates(&record).await.map(|_| submission);
-        };
-        record.after.take_if(|_| chain_takes_after);
-        if !prerequisites.is_empty() {
-            permit.as_mut().await;
-            let permit = permit.as_mut().take_output().and_then(Result::ok).ok_or(Error::Closed)?;
-            let client = Arc::downgrade(&self.0);
-            chains.runtime.spawn(sign_after(client, prerequisites, entry, record, permit));
-            return Ok(Submission { _client: Some(self.clone()), ..submission });
-        }
-        // Dropping this call must fail its entry at once, so the task does not own that.
-        let (entry, client) = (Arc::new(Mutex::new(Some(entry))), self.clone());
-        let weak_entry = Arc::downgrade(&entry);
-        let mut signing = pin!(self.continue_in_task(async move {
-            permit.as_mut().await;
-            let permit = permit.as_mut().take_output()?.ok()?;
-            consume_budget().await;
-            let dependency = weak_entry.upgrade()?.lock().as_ref()?.get_dependency()?;
-            let result = client.sign_record(record, dependency).await;
-            let entry = weak_entry.upgrade()?.lock().take()?;
-            match result {
-                Ok(request) => {
-                    entry.set_request(request, permit, &client.0.jobs);
-                    None
-                }
-                Err(error) => {
-                    entry.complete_entry(Err(error.clone()));
-                    Some(error)
-                }
-            }
-        }));
-        let signing_error = tokio::select! {
-            biased;
-            Ok(outcome) = &mut submission.outcome => {
-                submission.outcome = Submission::from_outcome(outcome).outcome;
-                // An earlier record has failed while this one waits for capacity or the signer.
-                if entry.lock().is_some() {
-                    return Ok(submission);
-                }
-                signing.await
-            }
-            signing_error = &mut signing => signing_error,
-        };
-        signing_error.flatten().map_or(Ok(submission), Err)
+        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit.into()))
     }
 
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
@@ -334,7 +281,7 @@ impl Client {
                 permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
             });
         match permit {
-            Ok(permit) => self.queue_job(request, permit),
+            Ok(permit) => self.queue_job(request, permit.into()),
             Err(error) => Submission::from_outcome(Err(error)),
         }
     }
@@ -406,10 +353,6 @@ impl Client {
         &self.0.reader.pool.identity
     }
 
-    pub(crate) fn get_chains(&self) -> &Chains {
-        &self.0.chains
-    }
-
     pub(crate) fn get_reader(&self) -> &Arc<Reader> {
         &self.0.reader
     }
@@ -454,7 +397,7 @@ impl Client {
         Box::pin(self.resolve_member_names(resolve)).await
     }
 
-    fn queue_job(&self, request: Request, permit: OwnedSemaphorePermit) -> Submission {
+    fn queue_job(&self, request: Request, permit: Arc<OwnedSemaphorePermit>) -> Submission {
         let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
         let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller, permit)));
@@ -462,26 +405,9 @@ impl Client {
     }
 }
 
-/// Passes `record` to its chain once `prerequisites` are recorded. Its caller does not wait for that.
-async fn sign_after(
-    client: Weak<Shared>,
-    prerequisites: Prerequisites,
-    entry: EntryGuard,
-    record: Record,
-    permit: OwnedSemaphorePermit,
-) {
-    for (outcome, is_required) in prerequisites {
-        if !matches!(outcome.await, Ok(Ok(_))) && is_required {
-            return entry.complete_entry(Err(Error::PredecessorFailed));
-        }
-    }
-    let Some((client, dependency)) = client.upgrade().map(Client).zip(entry.get_dependency())
-    else {
-        return;
-    };
-    match client.sign_record(record, dependency).await {
-        Ok(request) => entry.set_request(request, permit, &client.0.jobs),
-        Err(error) => entry.complete_entry(Err(error)),
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").field("chains", &self.0.chains).finish_non_exhaustive()
     }
 }
 

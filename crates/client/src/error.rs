@@ -59,14 +59,21 @@ pub enum Error {
         .0.as_secs()
     )]
     ClockBehind(Duration),
-    /// An earlier record of an ordered client, or of a stream's pipeline, failed.
-    /// This one can commit only if that record's id is
-    /// recorded after all, so submit it again under the same id.
+    /// A record that this one depends on has failed: an earlier one of an ordered client or of a batch, or
+    /// its `after`. This one can commit only if that record's id is recorded after all, so submit it again
+    /// under the same id.
     #[error(
-        "an earlier record of the ordered sequence or the stream has failed; in ordered mode, submit the records of \
+        "a predecessor of the record has failed; in ordered mode, submit the records of \
          `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`"
     )]
     PredecessorFailed,
+    /// The request was not sent: it does not state which record makes its expected version of this stream.
+    #[error(
+        "expected_version of stream {0:?} is above 0, and no earlier update of a batch or an ordered \
+         client makes it: set `after` to the record that does, or set `version_observed` if a \
+         certificate or a read has shown that version"
+    )]
+    VersionSource(String),
     /// The request was not sent.
     #[error("max_pending_requests ({0}) submissions are already pending")]
     QueueFull(usize),

@@ -10,7 +10,6 @@ use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::connection::Identity;
-use crate::ordering::{ReadMarker, SharedFlag};
 use crate::submission::Job;
 use crate::verifier::require_record;
 use crate::{Error, Record};
@@ -24,8 +23,6 @@ pub struct Submission {
     pub(crate) record: Option<Box<(Record, Arc<Identity>)>>,
     /// Whether it shares the request of an earlier call, whose content may differ in any outcome.
     pub(crate) is_retry: bool,
-    pub(crate) has_failed: Option<SharedFlag>,
-    pub(crate) read_marker: ReadMarker,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
     /// Keeps the client that has yet to sign the request.
@@ -35,23 +32,10 @@ pub struct Submission {
 pub(crate) type Outcome = Result<CommitCertificate, Error>;
 
 impl Submission {
-    /// For a wrapper that passes outcomes on through a queue. A failure of this submission then also fails
-    /// the stream updates that build on it and start before [`ReadMarker::mark_read`].
-    pub fn take_read_marker(&mut self) -> ReadMarker {
-        std::mem::take(&mut self.read_marker)
-    }
-
     pub(crate) fn open_channel() -> (oneshot::Sender<Outcome>, Self) {
         let (sender, outcome) = oneshot::channel();
-        let submission = Self {
-            outcome,
-            record: None,
-            is_retry: false,
-            has_failed: None,
-            read_marker: ReadMarker::default(),
-            _jobs: None,
-            _client: None,
-        };
+        let submission =
+            Self { outcome, record: None, is_retry: false, _jobs: None, _client: None };
         (sender, submission)
     }
 
@@ -75,11 +59,6 @@ impl Future for Submission {
             (Some(record), Ok(it)) if self.is_retry => compare_content(&record, it),
             (_, result) => result,
         };
-        let marker = self.take_read_marker();
-        match result {
-            Ok(_) => self.has_failed.iter().for_each(|flag| flag.set_value(false)),
-            Err(_) => marker.mark_read(),
-        }
         Poll::Ready(result)
     }
 }

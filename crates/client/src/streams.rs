@@ -100,7 +100,6 @@ impl Client {
         let committee = self.get_consortium().get_committee();
         let version = state.map_or(0, |state| state.version.0);
         let writers = state.map(|state| Writers::describe_set(&state.writers, &committee));
-        self.get_chains().remove_failed_updates(name);
         Ok((StreamStatus { id, version, writers, last_record, head }, receipts))
     }
 }

@@ -22,6 +22,7 @@ use crate::expiry::ExpiryResolver;
 use crate::ordering::EntryGuard;
 use crate::outcome::Outcome;
 use crate::reads::Reader;
+use crate::rejected_predecessors::{WaitingRequest, WaitingRequests, find_rejected_predecessors};
 use crate::rejections::{RejectionResolver, is_plausible};
 use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
@@ -43,7 +44,7 @@ pub(crate) struct Job {
 
 /// Where the outcome of a [`Job`] goes.
 pub(crate) enum Recipient {
-    Caller(oneshot::Sender<Outcome>, OwnedSemaphorePermit),
+    Caller(oneshot::Sender<Outcome>, Arc<OwnedSemaphorePermit>),
     /// The chain holds the permit.
     Chain(EntryGuard),
 }
@@ -67,6 +68,9 @@ pub(crate) struct SubmissionTask {
     expiry_queries: Queries,
     rejection_resolver: Arc<RejectionResolver>,
     rejection_queries: Queries,
+    /// The requests that were refused for a missing predecessor since the last of `predecessor_queries`.
+    waiting_requests: WaitingRequests,
+    predecessor_queries: Queries,
     status_queries: Queries,
     set_queries: Queries,
     /// The validators that `set_queries` are asking.
@@ -96,6 +100,7 @@ enum Event {
     Reply(ValidatorIndex, Result<SubmitReply, Error>),
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
     RejectionResolved(ValidatorIndex, u64, Option<Result<CommitCertificate, Error>>),
+    PredecessorsRejected(WaitingRequests),
     Status(ValidatorIndex, Option<StatusReport>),
     SetQueryEnded(ValidatorIndex),
 }
@@ -122,7 +127,7 @@ impl Job {
                 // The caller may have dropped its submission.
                 let _ = caller.send(result);
             }
-            Recipient::Chain(entry) => entry.complete_entry(result),
+            Recipient::Chain(entry) => _ = entry.complete_entry(result),
         }
     }
 }
@@ -166,6 +171,8 @@ impl SubmissionTask {
             expiry_claims: BTreeMap::new(),
             streams: BTreeMap::new(),
             expiry_queries: Queries::new(),
+            waiting_requests: WaitingRequests::new(),
+            predecessor_queries: Queries::new(),
             status_queries: Queries::new(),
             set_queries: Queries::new(),
             set_query_targets: BTreeSet::new(),
@@ -278,6 +285,7 @@ impl SubmissionTask {
         for queries in [
             &mut self.expiry_queries,
             &mut self.rejection_queries,
+            &mut self.predecessor_queries,
             &mut self.status_queries,
             &mut self.set_queries,
         ] {
@@ -323,6 +331,17 @@ impl SubmissionTask {
                     self.complete_job(tag, job, outcome);
                 }
             }
+            Event::PredecessorsRejected(requests) if requests.is_empty() => {}
+            Event::PredecessorsRejected(requests) => {
+                let is_selected = |job: &Job| {
+                    WaitingRequest::from_request(&job.request, &self.reader)
+                        .is_some_and(|it| requests.contains(&it))
+                };
+                for job in self.submitter.remove_requests(0, is_selected) {
+                    job.send_outcome(Err(Error::PredecessorFailed));
+                }
+                self.submitter.remove_requests(0, Job::is_withdrawn);
+            }
             Event::SetQueryEnded(validator) => {
                 self.set_query_targets.remove(&validator);
             }
@@ -356,6 +375,9 @@ impl SubmissionTask {
             &Err(Error::Refused { reason, retry_after, ref alternatives, .. }) => {
                 let (cause, alternatives) = (decode_refusal(reason), alternatives.clone());
                 self.is_quorum_missing |= cause == RefusalCause::NoQuorum;
+                if cause == RefusalCause::PredecessorMissing {
+                    self.check_predecessor(WaitingRequest::from_request(request, &self.reader));
+                }
                 Reply::Refused { cause, retry_after, alternatives }
             }
             Err(Error::Rejected { reason: RejectionReason::Absent, .. }) => Reply::Rejected,
@@ -380,6 +402,16 @@ impl SubmissionTask {
         };
         if let Some(job) = self.submitter.handle_reply(validator, tag, reply, now) {
             self.complete_job(tag, job, outcome);
+        }
+    }
+
+    /// A request that arrives during a query is refused again later, and so starts the next one.
+    fn check_predecessor(&mut self, request: Option<WaitingRequest>) {
+        self.waiting_requests.extend(request);
+        if request.is_some() && self.predecessor_queries.is_empty() {
+            let requests = std::mem::take(&mut self.waiting_requests);
+            let query = find_rejected_predecessors(self.reader.clone(), requests);
+            self.predecessor_queries.push(query.map(Event::PredecessorsRejected).boxed());
         }
     }
 

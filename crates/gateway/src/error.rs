@@ -65,6 +65,7 @@ impl From<Error> for ApiError {
             | Error::Encryption(_)
             | Error::SystemKind(_)
             | Error::After(_)
+            | Error::VersionSource(_)
             | Error::Stream(_)
             | Error::Filter(_) => Self::new_invalid(error),
             Error::NotAuthor(_) | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => {
@@ -73,8 +74,8 @@ impl From<Error> for ApiError {
             Error::PredecessorFailed => Self::new(
                 StatusCode::FAILED_DEPENDENCY,
                 "predecessor_failed",
-                "an earlier update of the stream through this gateway has failed; read the stream \
-                 before you send this record again under the same key",
+                "the record that `after` names is rejected; if you send this record again with \
+                 another `after`, keep its key",
             ),
             // Another attempt, or another replica with its own key, may succeed.
             _ => Self::new_unavailable(error),

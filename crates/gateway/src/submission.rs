@@ -59,16 +59,11 @@ pub(crate) async fn submit_record(
     let client = context.client.clone();
     let submission = tokio::spawn(async move {
         let _permits = permits;
-        let mut submission = client.start_submission(record).await?;
-        let read_marker = submission.take_read_marker();
-        Ok((submission.await, read_marker))
+        client.submit_isolated(record).await
     });
     let response = async {
-        let (result, read_marker) = submission.await.unwrap_or(Err(Error::Closed))?;
-        let response = build_outcome_response(&context, result, certificate_form).await;
-        // A failure whose call has ended stays unread, and so fails the updates that build on it.
-        read_marker.mark_read();
-        response
+        let result = submission.await.unwrap_or(Err(Error::Closed));
+        build_outcome_response(&context, result, certificate_form).await
     };
     context.limit_wait(response).await
 }

@@ -9,7 +9,7 @@ use std::vec;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_immediate, ready};
-use kiravale_client::{Client, Error, ReadMarker, Record, Submission};
+use kiravale_client::{Client, Error, Record, Submission, SubmissionBatch};
 use kiravale_types::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -29,15 +29,11 @@ enum Slot {
 /// The records of one call that the client has not received yet.
 pub struct QueuedRecords {
     client: Client,
+    batch: SubmissionBatch,
     records: vec::IntoIter<Record>,
     slot: Option<(Arc<CallQueue>, u64)>,
     earlier_calls: Option<oneshot::Receiver<()>>,
-    /// Present if a record updates a stream.
-    pub read_markers: Option<ReadMarkers>,
 }
-
-/// The markers of one call's submissions. Python reads an outcome later than the client's thread does.
-pub type ReadMarkers = Arc<Mutex<Vec<ReadMarker>>>;
 
 impl QueuedRecords {
     pub fn new(
@@ -47,8 +43,8 @@ impl QueuedRecords {
         is_ordered: bool,
     ) -> Self {
         let has_updates = records.iter().any(|record| !record.streams.is_empty());
-        let (records, read_markers) = (records.into_iter(), has_updates.then(Arc::default));
-        let mut queued = Self { client, records, slot: None, earlier_calls: None, read_markers };
+        let (batch, records) = (client.start_batch(), records.into_iter());
+        let mut queued = Self { client, batch, records, slot: None, earlier_calls: None };
         if is_ordered || has_updates {
             let mut slots = queue.0.lock();
             let last_number = slots.last_key_value().map(|(&number, _)| number);
@@ -68,21 +64,15 @@ impl QueuedRecords {
         self.records.len() == 0
     }
 
-    /// Passes the next record to the client, and returns the rest of [`Client::start_submission`].
+    /// Passes the next record to the client, and returns the rest of [`SubmissionBatch::start_submission`].
     pub async fn start_next_record(
         &mut self,
     ) -> Option<BoxFuture<'static, Result<Submission, Error>>> {
         if let Some(earlier_calls) = self.earlier_calls.take() {
             let _ = earlier_calls.await;
         }
-        let (client, record) = (self.client.clone(), self.records.next()?);
-        let read_markers = self.read_markers.clone();
-        let mut call = unconstrained(async move {
-            let mut submission = client.start_submission(record).await?;
-            read_markers.inspect(|markers| markers.lock().push(submission.take_read_marker()));
-            Ok(submission)
-        })
-        .boxed();
+        let (batch, record) = (self.batch.clone(), self.records.next()?);
+        let mut call = unconstrained(async move { batch.start_submission(record).await }).boxed();
         // The first poll fixes the record's index in the order.
         let result = poll_immediate(&mut call).await;
         if self.is_empty() {

@@ -127,26 +127,23 @@ impl Client {
     fn submit(&self, record: RecordArgument, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
         let records = state.queue_records(vec![record]);
-        let (is_in_queue, markers) = (records.is_in_queue(), records.read_markers.clone());
+        let is_in_queue = records.is_in_queue();
         let outcome = records.start_sole_record().try_flatten();
         let call = outcome.map(|result| responder.send_result(result.map(encode_certificate)));
-        let call = match is_in_queue {
+        Ok(match is_in_queue {
             // Otherwise each call would wait in the queue for the task of the previous one.
             true => state.runtime.poll_and_spawn_call(call.boxed()),
             false => state.runtime.spawn_call(call.boxed()),
-        };
-        Ok(call.with_read_markers(markers))
+        })
     }
 
     fn submit_many(&self, records: Vec<RecordArgument>, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
         let records = state.queue_records(records);
-        let markers = records.read_markers.clone();
-        let call = state.runtime.poll_and_spawn_call(Box::pin(async {
+        Ok(state.runtime.poll_and_spawn_call(Box::pin(async {
             let result = submit_records(records, &responder).await;
             responder.send_result(result);
-        }));
-        Ok(call.with_read_markers(markers))
+        })))
     }
 
     /// Also returns whether the record is queued already. Otherwise a progress event reports that.
@@ -158,7 +155,6 @@ impl Client {
         let state = self.get_state()?;
         let _context = state.runtime.enter_context();
         let records = state.queue_records(vec![record]);
-        let markers = records.read_markers.clone();
         let mut queueing = records.start_sole_record().boxed();
         let (is_queued, queueing) = match queueing.as_mut().now_or_never() {
             Some(result) => (result.is_ok(), Either::Left(future::ready(result))),
@@ -175,7 +171,7 @@ impl Client {
             .await;
             responder.send_result(result.map(encode_certificate));
         };
-        Ok((state.runtime.spawn_call(call.boxed()).with_read_markers(markers), is_queued))
+        Ok((state.runtime.spawn_call(call.boxed()), is_queued))
     }
 
     fn fail_records(&self, request_ids: Vec<[u8; 16]>) -> PyResult<()> {

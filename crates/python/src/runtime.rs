@@ -8,14 +8,11 @@ use std::{io, mem, process};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use kiravale_client::ReadMarker;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, EnterGuard, Handle};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
-
-use crate::call_queue::ReadMarkers;
 
 pyo3::import_exception!(kiravale.errors, ClosedError);
 
@@ -36,7 +33,6 @@ pub struct Runtime {
 pub struct Call {
     owner: OwnerProcess,
     task: Mutex<Option<Task>>,
-    read_markers: Option<ReadMarkers>,
 }
 
 struct Task {
@@ -108,22 +104,15 @@ impl Runtime {
 
 impl Call {
     fn new(task: Option<Task>) -> Self {
-        Self { owner: OwnerProcess::get_current(), task: Mutex::new(task), read_markers: None }
+        Self { owner: OwnerProcess::get_current(), task: Mutex::new(task) }
     }
+}
 
-    pub fn with_read_markers(mut self, read_markers: Option<ReadMarkers>) -> Self {
-        self.read_markers = read_markers;
-        self
-    }
-
-    fn take_read_markers(&self) -> Vec<ReadMarker> {
-        let markers = self.read_markers.as_ref().filter(|_| self.owner.is_current());
-        markers.map(|markers| mem::take(&mut *markers.lock())).unwrap_or_default()
-    }
-
+#[pymethods]
+impl Call {
     /// Drops the future before it returns. After a mere abort, an immediate retry of a record could
     /// join the cancelled call and fail with it.
-    fn drop_future(&self) {
+    pub fn cancel(&self) {
         let Some(task) = self.task.lock().take() else { return };
         if !self.owner.is_current() {
             return mem::forget(task);
@@ -133,20 +122,6 @@ impl Call {
             *slot.lock() = None;
             task.abort_handle.abort();
         }
-    }
-}
-
-#[pymethods]
-impl Call {
-    /// Ends a call whose failure its caller has received.
-    fn mark_read(&self) {
-        self.drop_future();
-        self.take_read_markers().into_iter().for_each(ReadMarker::mark_read);
-    }
-
-    pub fn cancel(&self) {
-        self.drop_future();
-        self.take_read_markers();
     }
 }
 

@@ -20,14 +20,14 @@ pub type EncodedCertificate = (EncodedEntry, Vec<u8>, Vec<u8>);
 type EncodedError = (&'static str, String, Option<EncodedCertificate>);
 
 /// A record that is extracted from a tuple of its request id, kind, trade id, payload, `after`,
-/// stream updates as JSON, and recipients.
+/// stream updates as JSON, recipients, and `version_observed`.
 pub struct RecordArgument(pub Record);
 
 impl<'py> FromPyObject<'_, 'py> for RecordArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (request_id, kind, trade_id, payload, after, streams, recipients): (
+        let (request_id, kind, trade_id, payload, after, streams, recipients, version_observed): (
             _,
             _,
             _,
@@ -35,13 +35,23 @@ impl<'py> FromPyObject<'_, 'py> for RecordArgument {
             Option<_>,
             Option<String>,
             _,
+            _,
         ) = object.extract()?;
         // Without the copy, the client's thread would hold a Python object.
         let payload = Bytes::copy_from_slice(payload.as_bytes());
         let (request_id, kind) = (RequestId(request_id), decode_kind(kind)?);
         let streams = streams.as_deref().map(parse_json).transpose().map_err(build_value_error)?;
         let (after, streams) = (after.map(RequestId), streams.unwrap_or_default());
-        Ok(Self(Record { request_id, kind, trade_id, payload, after, streams, recipients }))
+        Ok(Self(Record {
+            request_id,
+            kind,
+            trade_id,
+            payload,
+            after,
+            streams,
+            version_observed,
+            recipients,
+        }))
     }
 }
 
@@ -97,6 +107,7 @@ pub fn encode_error(error: Error) -> EncodedError {
         | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => "UnauthorizedError",
         Error::Invalid(_)
         | Error::After(_)
+        | Error::VersionSource(_)
         | Error::Stream(_)
         | Error::SystemKind(_)
         | Error::Filter(_)

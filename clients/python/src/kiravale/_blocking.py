@@ -50,7 +50,6 @@ def run_operation(session: Session, operation: Operation[T], deadline: float) ->
                 if kind == EventKind.RESULT:
                     return operation.decode_result(value)
                 if kind == EventKind.ERROR:
-                    call.mark_read()
                     raise session.decode_error(value)
                 operation.handle_progress(value)
             if time.monotonic() >= deadline:

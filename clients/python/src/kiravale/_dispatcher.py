@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Callable, Generator
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 from kiravale import _values
@@ -14,26 +14,6 @@ T = TypeVar("T")
 
 #: The call, the future of its result, and the handlers of its result and its progress.
 _PendingCall = tuple[Call, asyncio.Future[Any], Callable[[Any], object], Callable[[Any], object]]
-
-
-class _OutcomeFuture(asyncio.Future[CommitCertificate]):
-    """Tells `call` when its failure is retrieved. Until then later stream updates fail too."""
-
-    call: Call
-
-    def __await__(self) -> Generator[Any, None, CommitCertificate]:
-        if not self.done():
-            yield from super().__await__()
-        return self.result()
-
-    def result(self) -> CommitCertificate:
-        self.exception()
-        return super().result()
-
-    def exception(self) -> BaseException | None:
-        if (error := super().exception()) is not None:
-            self.call.mark_read()
-        return error
 
 
 class Dispatcher:
@@ -52,9 +32,6 @@ class Dispatcher:
                 call_id, (call, result, operation.decode_result, operation.handle_progress)
             )
             return await result
-        except Exception:
-            call.mark_read()
-            raise
         finally:
             call.cancel()
             self._remove_call(call_id)
@@ -65,8 +42,7 @@ class Dispatcher:
         self, call: Call, is_queued: bool, route: EventRoute
     ) -> asyncio.Future[CommitCertificate]:
         route.connect_mailbox(self._mailbox, call_id := next(self._call_ids))
-        outcome = _OutcomeFuture(loop=self._loop)
-        outcome.call = call
+        outcome: asyncio.Future[CommitCertificate] = self._loop.create_future()
         queued_call: _PendingCall = (call, outcome, _values.decode_certificate, lambda _: None)
         if is_queued:
             self._add_call(call_id, queued_call)

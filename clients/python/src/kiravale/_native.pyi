@@ -5,7 +5,7 @@ from typing import Any, Self, TypeAlias, TypedDict, final, type_check_only
 __all__ = ["Call", "Client", "EventRoute", "Mailbox", "SigningRequest", "Subscription"]
 
 #: The request id, kind, trade id, payload, `after`, stream updates as JSON, and recipients.
-_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None]
+_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool]
 
 @type_check_only
 class _Settings(TypedDict):
@@ -39,7 +39,6 @@ class EventRoute:
 @final
 class Call:
     def cancel(self) -> None: ...
-    def mark_read(self) -> None: ...
 
 @final
 class Subscription:

@@ -24,7 +24,7 @@ from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
 from kiravale.stream import StreamUpdate
 
-EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None]
+EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool]
 EncodedEntry = tuple[int, int, int, bytes]
 EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
 
@@ -52,6 +52,7 @@ def encode_record(record: Record) -> EncodedRecord:
         else [
             check_text("recipient", it) for it in check_iterable("recipients", record.recipients)
         ],
+        check_type("version_observed", record.version_observed, bool),
     )
 
 

@@ -77,11 +77,12 @@ class AsyncClient:
     ) -> Coroutine[Any, Any, list[CommitCertificate]]:
         """Submits `records` concurrently, and returns their certificates in the same order.
 
-        It raises the first failure. Submitting the same records again is safe.
+        Each stream update builds on the preceding update of its stream in `records`. It raises the
+        first failure. Submitting the same records again is safe.
         """
         return self._schedule_submission(
             lambda: self._start_operation(self._session.submit_many(records)),
-            records if isinstance(records, Collection) else [],
+            records,
         )
 
     def get_failed_request_ids(self) -> list[UUID]:
@@ -197,8 +198,13 @@ class AsyncClient:
 
         try:
             # Event loops start coroutines in any order, so an ordered call starts before its own.
-            has_streams = any(isinstance(it, Record) and it.streams for it in records)
-            wait_for_result = start_call() if self._session.is_ordered or has_streams else None
+            # So does one that may update a stream, which the `after` of a later call can name.
+            is_eager = (
+                self._session.is_ordered
+                or not isinstance(records, Collection)
+                or any(isinstance(it, Record) and it.streams for it in records)
+            )
+            wait_for_result = start_call() if is_eager else None
         except Exception as error:
             return raise_error(error)
         return run_call()

@@ -1,22 +1,31 @@
 //! The pending records of one order, and the `after` of each.
+//!
+//! A link hashes the id and the `after` of its predecessor. In a chain with stream updates it must also
+//! cover that one's content, so each run of links starts from a random label, and each request gets one
+//! successor. No other request then has the same id and `after`. If another copy of a predecessor is
+//! recorded, its content is compared, and only then is the successor sent again behind a new label.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use kiravale_types::{CommitCertificate, Request, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use super::SharedFlag;
 use super::failed_records::FailedRecords;
 use super::refused_updates::RefusedUpdate;
-use crate::Error;
+use crate::encryption::generate_secret;
 use crate::outcome::{Outcome, send_outcome};
 use crate::submission::Job;
+use crate::{Error, Record};
 
 #[derive(Default)]
 pub(super) struct Chain {
     /// By call number.
     entries: BTreeMap<u64, Entry>,
+    /// The last entry with each id. Updates that differ can share one.
     numbers: HashMap<RequestId, u64>,
+    /// Whether any record so far has updated a stream.
+    has_updates: bool,
     /// Every entry below this number has gone to its submitter.
     sent_end: u64,
     last_recorded_id: Option<RequestId>,
@@ -33,14 +42,16 @@ pub(super) struct Chain {
 
 struct Entry {
     request_id: RequestId,
-    /// Present if the record updates a stream. It is set unless the record gets a certificate.
-    has_failed: Option<SharedFlag>,
+    /// The record, if it updates a stream.
+    update: Option<Arc<Record>>,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
     /// The number of the last entry that was linked to this one.
     successor: Option<u64>,
-    /// Whether a look-up has found its id. No later entry then depends on it.
+    /// Whether `dependency` derives from a random label.
+    has_unique_after: bool,
+    /// Whether a look-up has found its id. No later entry is then linked to it.
     is_recorded: bool,
     /// If present, it has the current `dependency`.
     signed: Option<SignedRequest>,
@@ -59,22 +70,24 @@ pub(crate) struct Dependency {
 
 pub(super) struct SignedRequest {
     pub request: Request,
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: Arc<OwnedSemaphorePermit>,
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
 
 impl Entry {
-    fn has_updates(&self) -> bool {
-        self.has_failed.is_some()
+    fn link_successor(&mut self, number: u64) -> Dependency {
+        self.successor = Some(number);
+        let link = RequestId::new_link(self.request_id, self.dependency.after);
+        Dependency { after: Some(link), hint: Some(self.request_id) }
+    }
+
+    /// Returns whether its `after` is a random label, which makes no validator hold it back.
+    fn has_random_label(&self) -> bool {
+        self.has_unique_after && self.dependency.hint.is_none()
     }
 }
 
 impl Chain {
-    /// Returns a chain whose first record follows `after`.
-    pub fn new_after(after: Option<RequestId>) -> Self {
-        Self { last_recorded_id: after, ..Self::default() }
-    }
-
     pub fn has_entries(&self) -> bool {
         !self.entries.is_empty()
     }
@@ -83,15 +96,12 @@ impl Chain {
         self.numbers.contains_key(request_id)
     }
 
-    pub fn is_last(&self, request_id: RequestId) -> bool {
-        self.entries.values().next_back().is_some_and(|entry| entry.request_id == request_id)
+    pub fn contains_entry(&self, number: u64) -> bool {
+        self.entries.contains_key(&number)
     }
 
-    /// Returns the id of the last entry, if that is an update without an `after`. Its successor must await
-    /// its outcome, because an older record with that id would satisfy any `after` that names it.
-    pub fn find_unlinked_update(&self) -> Option<RequestId> {
-        let last = self.entries.values().next_back()?;
-        (last.has_updates() && last.dependency.after.is_none()).then_some(last.request_id)
+    pub fn is_last(&self, number: u64) -> bool {
+        self.entries.keys().next_back() == Some(&number)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -106,30 +116,36 @@ impl Chain {
         Some(self.entries.get(&number)?.dependency)
     }
 
-    /// Returns the callers that await `request_id`, if it is pending.
-    pub fn join_entry(
-        &mut self,
-        request_id: RequestId,
-    ) -> Option<&mut Vec<oneshot::Sender<Outcome>>> {
-        let Entry { callers, .. } = self.entries.get_mut(self.numbers.get(&request_id)?)?;
-        callers.retain(|caller| !caller.is_closed());
-        Some(callers)
+    /// Returns the callers that await the pending request of which `record` is a retry. A changed update
+    /// is no retry, because the records behind it must not pass its conflict.
+    pub fn join_entry(&mut self, record: &Record) -> Option<&mut Vec<oneshot::Sender<Outcome>>> {
+        let entry = self.entries.get_mut(self.numbers.get(&record.request_id)?)?;
+        entry.callers.retain(|caller| !caller.is_closed());
+        (record.streams.is_empty() || entry.update.as_deref() == Some(record))
+            .then_some(&mut entry.callers)
     }
 
-    /// Iterates over the entries whose outcomes imply those of all pending ones.
-    pub fn iter_unawaited_ids(&self) -> impl Iterator<Item = RequestId> {
-        self.entries.range(self.barrier_number..).map(|(_, entry)| entry.request_id)
+    /// Returns the outcomes that imply those of all pending entries.
+    pub fn subscribe_to_outcomes(&mut self) -> Vec<oneshot::Receiver<Outcome>> {
+        let subscribe = |(_, entry): (_, &mut Entry)| {
+            let (sender, receiver) = oneshot::channel();
+            entry.callers.push(sender);
+            receiver
+        };
+        self.entries.range_mut(self.barrier_number..).map(subscribe).collect()
     }
 
-    /// An entry with `after` must await [`Chain::iter_unawaited_ids`] before it is signed.
+    /// An entry with `after` must await [`Chain::subscribe_to_outcomes`] before it is signed.
     pub fn push_entry(
         &mut self,
         number: u64,
-        request_id: RequestId,
+        record: &Record,
         after: Option<RequestId>,
-        has_failed: Option<SharedFlag>,
         caller: oneshot::Sender<Outcome>,
     ) {
+        let request_id = record.request_id;
+        let update = (!record.streams.is_empty()).then(|| Arc::new(record.clone()));
+        self.has_updates |= update.is_some();
         let dependency = if after.is_some() {
             self.barrier_number = number;
             Dependency { after, hint: None }
@@ -138,10 +154,11 @@ impl Chain {
         };
         let entry = Entry {
             request_id,
-            has_failed,
+            update,
             dependency,
             revision: 0,
             successor: None,
+            has_unique_after: self.has_updates && after.is_none(),
             is_recorded: false,
             signed: None,
             is_sent: false,
@@ -151,25 +168,27 @@ impl Chain {
         self.numbers.insert(request_id, number);
     }
 
-    /// Makes entry `number` the successor of the last earlier one that is not known to be recorded.
-    ///
-    /// Any copy of that predecessor satisfies its plain id. That suffices only if nothing precedes
-    /// it and, for an update, with [`Chain::find_unlinked_update`].
+    /// Makes entry `number` the successor of an earlier one, and returns its dependency.
     fn attach_entry(&mut self, number: u64, request_id: RequestId) -> Dependency {
         let mut earlier = self.entries.range_mut(..number).rev().map(|(_, entry)| entry);
+        if self.has_updates {
+            let is_linkable =
+                |it: &&mut Entry| it.has_unique_after && !it.is_recorded && it.successor.is_none();
+            return match earlier.next().filter(is_linkable) {
+                Some(predecessor) => predecessor.link_successor(number),
+                None => Dependency { after: Some(generate_label()), hint: None },
+            };
+        }
         let Some(predecessor) = earlier.find(|entry| !entry.is_recorded) else {
             let recorded_id =
                 self.last_recorded_id.filter(|&id| id != request_id && !id.is_label());
             return Dependency { after: recorded_id, hint: None };
         };
-        let id = predecessor.request_id;
-        let needs_link = predecessor.has_updates() && predecessor.dependency.after.is_some();
-        if earlier.next().is_none() && !id.is_label() && !needs_link {
-            return Dependency { after: Some(id), hint: None };
+        // Any copy of the predecessor satisfies its plain id. That suffices only if nothing precedes it.
+        if earlier.next().is_none() && !predecessor.request_id.is_label() {
+            return Dependency { after: Some(predecessor.request_id), hint: None };
         }
-        predecessor.successor = Some(number);
-        let link = RequestId::new_link(id, predecessor.dependency.after);
-        Dependency { after: Some(link), hint: Some(id) }
+        predecessor.link_successor(number)
     }
 
     pub fn set_request(&mut self, number: u64, signed: SignedRequest) {
@@ -182,8 +201,13 @@ impl Chain {
     }
 
     /// Marks the first unsent entry as sent if it is signed, and returns its number and revision.
+    /// One with a random label waits for the outcomes of all earlier entries.
     pub fn take_sendable_request(&mut self) -> Option<(u64, u64, &SignedRequest)> {
+        let first_number = *self.entries.keys().next()?;
         for (&number, entry) in self.entries.range_mut(self.sent_end..) {
+            if entry.has_random_label() && number != first_number {
+                return None;
+            }
             let signed = entry.signed.as_ref()?;
             self.sent_end = number + 1;
             if !std::mem::replace(&mut entry.is_sent, true) {
@@ -196,9 +220,8 @@ impl Chain {
     /// Removes an entry and, unless it is recorded, all later ones.
     pub fn complete_entry(&mut self, number: u64, result: Result<CommitCertificate, Error>) {
         let Some(entry) = self.entries.remove(&number) else { return };
-        let request_id = entry.request_id;
         // After a conflict, the versions that later records expect would be those of other records.
-        let has_updates = entry.has_updates();
+        let has_updates = entry.update.is_some();
         let error = match &result {
             Ok(certificate) => {
                 return self.finish_entry(entry, certificate.entry.request.compute_link(), result);
@@ -212,8 +235,12 @@ impl Chain {
         };
         self.last_recorded_id = None;
         let successors = self.entries.split_off(&number);
-        let successor_ids = successors.values().map(|successor| successor.request_id);
-        self.failed_records.prepend_ids(std::iter::once(request_id).chain(successor_ids));
+        let failed_entries = || std::iter::once(&entry).chain(successors.values());
+        // Such an id may be recorded with other content than this call has.
+        for update in failed_entries().filter(|it| it.update.is_some()) {
+            self.failed_records.remove_recorded_id(update.request_id);
+        }
+        self.failed_records.prepend_ids(failed_entries().map(|it| it.request_id));
         let successor_error = match error {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
@@ -277,6 +304,7 @@ impl Chain {
             let dependency = self.attach_entry(number, entry.request_id);
             let entry = self.entries.get_mut(&number).expect("it was found above");
             (entry.dependency, entry.is_sent) = (dependency, false);
+            (entry.successor, entry.has_unique_after) = (None, self.has_updates);
             entry.revision += 1;
             self.sent_end = self.sent_end.min(number);
             self.outdated_requests.extend(entry.signed.take().map(|signed| (number, signed)));
@@ -284,14 +312,23 @@ impl Chain {
     }
 
     fn send_outcome(&mut self, entry: Entry, outcome: Outcome) {
-        self.numbers.remove(&entry.request_id);
+        if !self.numbers.get(&entry.request_id).is_some_and(|it| self.entries.contains_key(it)) {
+            self.numbers.remove(&entry.request_id);
+        }
         drop(entry.signed);
-        entry.has_failed.iter().for_each(|flag| flag.set_value(outcome.is_err()));
         match outcome {
-            Err(Error::PredecessorFailed) if entry.has_failed.is_some() => {
+            Err(Error::PredecessorFailed) if entry.update.is_some() => {
                 self.refused_updates.push((entry.request_id, entry.callers));
             }
             outcome => send_outcome(entry.callers, outcome),
         }
     }
+}
+
+/// Uses the system's entropy, because a forked process would repeat the values of a thread's generator.
+fn generate_label() -> RequestId {
+    let mut bytes = *generate_secret().first_chunk().expect("a secret is longer than an id");
+    // A link has another value in this byte.
+    bytes[9] = 0;
+    RequestId::new_label(bytes)
 }

@@ -48,6 +48,10 @@ impl FailedRecords {
     /// Adds pending records that have failed, in order. They precede all listed ones.
     pub fn prepend_ids(&mut self, request_ids: impl DoubleEndedIterator<Item = RequestId>) {
         for request_id in request_ids.rev() {
+            // An id that several calls have takes the rank of the first.
+            if !self.recorded_ids.contains(&request_id) {
+                self.remove_id(request_id);
+            }
             let rank = self.ids_by_rank.first_key_value().map_or(0, |(rank, _)| rank - 1);
             self.insert_id(request_id, rank);
         }
@@ -68,6 +72,10 @@ impl FailedRecords {
         {
             self.recorded_ids.remove(&oldest_id);
         }
+    }
+
+    pub fn remove_recorded_id(&mut self, request_id: RequestId) {
+        self.recorded_ids.remove(&request_id);
     }
 
     fn insert_id(&mut self, request_id: RequestId, rank: i64) {

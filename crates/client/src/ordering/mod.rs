@@ -1,10 +1,11 @@
-//! Ordered mode, which `docs/api.md` specifies. A record joins a chain when its call begins, and
+//! Ordered mode, files and pipelined stream updates. A record joins a chain when its call begins, and
 //! its `after` keeps it from committing before an earlier record of that chain.
 
 mod chain;
 mod failed_records;
+mod recent_map;
 mod refused_updates;
-mod stream_routes;
+mod updates;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -19,13 +20,12 @@ use tokio::time::timeout;
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
 use self::refused_updates::RefusedUpdates;
-pub use self::stream_routes::ReadMarker;
-pub(crate) use self::stream_routes::SharedFlag;
-use self::stream_routes::{ChainMember, Predecessors, StreamRoutes};
+use self::updates::UpdateIndex;
+pub(crate) use self::updates::{LastUpdates, Predecessors, ResultSender, Scope};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient};
-use crate::{Error, Record, Signer, Submission};
+use crate::{Error, Record, Signer};
 
 /// A look-up only saves signatures, so its timeout grows with the number that it can save.
 const MIN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -40,13 +40,34 @@ pub(crate) enum ChainKey {
     Client,
     /// The rows of a file with this trade id.
     Trade(Arc<str>),
-    /// Pipelined updates of streams, from the call with this number. A failure blocks no later call.
+    /// Stream updates that each depend on the previous one, from the call with this number.
     Streams(u64),
 }
 
-/// The outcomes of records that no link can require. Each precedes the signature of an entry, and
-/// with `true` it must be a certificate.
-pub(crate) type Prerequisites = Vec<(oneshot::Receiver<Outcome>, bool)>;
+/// What [`Chains::add_call`] has made of a call.
+pub(crate) struct AddedCall {
+    /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
+    pub entry: Option<(EntryGuard, Prerequisites)>,
+    /// Fails if the record's `after` is invalid, or it does not state what it builds on.
+    pub validity: Result<(), Error>,
+    /// Present for a stream update outside ordered mode.
+    pub update: Option<AddedUpdate>,
+}
+
+pub(crate) struct AddedUpdate {
+    pub predecessors: Predecessors,
+    pub result_sender: ResultSender,
+    /// Whether it is valid and has joined the chain of one of `predecessors`, and so fails with any
+    /// earlier entry.
+    pub has_joined_chain: bool,
+}
+
+/// What an entry depends on, and its `after` cannot require. It precedes the entry's signature.
+pub(crate) struct Prerequisites {
+    /// The outcomes of earlier entries of its chain. A failure of those removes it from the chain.
+    earlier_outcomes: Vec<oneshot::Receiver<Outcome>>,
+    predecessors: Predecessors,
+}
 
 /// For each chain, the ids to look up.
 type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
@@ -61,7 +82,7 @@ pub(crate) struct Chains {
 #[derive(Default)]
 struct State {
     chains: HashMap<ChainKey, Chain>,
-    stream_routes: StreamRoutes,
+    updates: UpdateIndex,
     refused_updates: RefusedUpdates,
     last_number: u64,
     /// The chains that wait for the next look-up.
@@ -91,6 +112,20 @@ impl ChainKey {
     }
 }
 
+impl Prerequisites {
+    pub fn is_empty(&self) -> bool {
+        self.earlier_outcomes.is_empty() && self.predecessors.is_empty()
+    }
+
+    /// Returns whether the entry may be signed.
+    pub async fn await_admission(self) -> bool {
+        for outcome in self.earlier_outcomes {
+            _ = outcome.await;
+        }
+        self.predecessors.await_admission().await
+    }
+}
+
 impl Chains {
     pub fn new(reader: Arc<Reader>) -> Arc<Self> {
         let signing_permits = Semaphore::new(MAX_SIGNING_COUNT);
@@ -102,90 +137,77 @@ impl Chains {
         })
     }
 
-    /// Registers a call, whose outcome goes through `caller` to `submission`. It returns a new entry, or
-    /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
-    ///
-    /// Without a `key`, the record joins the chain of a pending update of one of its streams.
+    /// Registers a call, whose chain sends an outcome to `caller`.
     pub fn add_call(
         self: &Arc<Self>,
-        key: Option<ChainKey>,
+        scope: &Scope,
         record: &Record,
         caller: oneshot::Sender<Outcome>,
-        submission: &mut Submission,
-    ) -> Option<(EntryGuard, Prerequisites)> {
-        let State { chains, stream_routes, refused_updates, last_number, .. } =
-            &mut *self.state.lock();
-        let is_pending = |chains: &HashMap<_, Chain>, (key, request_id): &ChainMember| {
-            chains.get(key).is_some_and(|chain| chain.is_pending(request_id))
+    ) -> AddedCall {
+        let state = &mut *self.state.lock();
+        state.last_number += 1;
+        let number = state.last_number;
+        let (predecessors, validity) = state.updates.find_predecessors(record, scope, self);
+        let key = match scope {
+            Scope::Ordered => ChainKey::Client,
+            Scope::Row => ChainKey::Trade(record.trade_id.as_str().into()),
+            Scope::Call(_) => (predecessors.iter_linkable_entries(record))
+                .find(|(key, number)| state.chains.get(key).is_some_and(|it| it.is_last(*number)))
+                .map_or(ChainKey::Streams(number), |(key, _)| key.clone()),
         };
-        *last_number += 1;
-        let (number, request_id) = (*last_number, record.request_id);
-        let marker = &mut submission.read_marker;
-        let Predecessors { pending: mut predecessors, has_failed: follows_failure } =
-            stream_routes.find_predecessors(record, marker, |it| is_pending(chains, it));
-        let after = record.after.filter(|_| key.is_none());
-        let key = key.unwrap_or_else(|| {
-            let retried = stream_routes.find_record(request_id).filter(|it| is_pending(chains, it));
-            let can_join = |((key, id), is_required): &&(ChainMember, bool)| {
-                *is_required && after.is_none_or(|it| it == *id) && chains[key].is_last(*id)
-            };
-            let member = retried.or_else(|| Some(predecessors.iter().find(can_join)?.0.clone()));
-            member.map_or(ChainKey::Streams(number), |(key, _)| key)
+        let result_sender = (!record.streams.is_empty())
+            .then(|| state.updates.insert_call(record, scope, (key.clone(), number), self));
+        let validity = record.check_after().and(validity);
+        let update = result_sender.flatten().map(|result_sender| AddedUpdate {
+            predecessors: predecessors.clone(),
+            result_sender,
+            has_joined_chain: validity.is_ok()
+                && matches!(key, ChainKey::Streams(first) if first != number),
         });
-        if let Some(callers) = chains.get_mut(&key).and_then(|it| it.join_entry(request_id)) {
-            callers.push(caller);
-            stream_routes.join_record(record, marker);
-            return None;
-        }
-        submission.has_failed = (!record.streams.is_empty()).then(SharedFlag::default);
-        if let Some(has_failed) = submission.has_failed.as_ref().filter(|_| key != ChainKey::Client)
-        {
-            stream_routes
-                .insert_record(&key, record, has_failed, marker, |it| is_pending(chains, it));
-        }
-        let chain = chains.entry(key.clone()).or_insert_with(|| Chain::new_after(after));
-        let is_admitted = match key {
-            ChainKey::Streams(_) => !follows_failure,
-            ChainKey::Trade(_) if follows_failure => {
-                chain.failed_records.append_id(request_id);
-                false
-            }
-            _ => chain.failed_records.admit_call(request_id),
-        };
-        if !is_admitted {
-            submission.has_failed.iter().for_each(|flag| flag.set_value(true));
-            if key.is_finished(chain) {
-                chains.remove(&key);
-            }
-            match record.streams.is_empty() {
-                true => drop(caller.send(Err(Error::PredecessorFailed))),
-                false => refused_updates.add_updates(vec![(request_id, vec![caller])], self),
-            }
-            return None;
-        }
-        predecessors.retain(|(member, _)| member.0 != key);
-        predecessors.extend(chain.find_unlinked_update().map(|id| ((key.clone(), id), true)));
-        // A request has one `after`, so a row with its own is signed only after its trade's earlier
-        // rows. A failure of those removes it from the chain.
-        let row_after =
-            record.after.filter(|id| matches!(key, ChainKey::Trade(_)) && !chain.is_pending(id));
-        if row_after.is_some() {
-            predecessors.extend(chain.iter_unawaited_ids().map(|id| ((key.clone(), id), false)));
-        }
-        chain.push_entry(number, request_id, row_after, submission.has_failed.clone(), caller);
-        let mut prerequisites = Vec::new();
-        for ((other_key, id), is_required) in &predecessors {
-            let (sender, receiver) = oneshot::channel();
-            let callers = chains.get_mut(other_key).and_then(|chain| chain.join_entry(*id));
-            callers.expect("the predecessor is pending").push(sender);
-            prerequisites.push((receiver, *is_required));
-        }
-        Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
+        let entry = self.add_entry(state, key, record, predecessors, caller);
+        AddedCall { entry, validity, update }
     }
 
-    /// Call it when the caller has read the stream `name`, on which its next update then builds.
-    pub fn remove_failed_updates(&self, name: &str) {
-        self.state.lock().stream_routes.remove_failed_updates(name);
+    fn add_entry(
+        self: &Arc<Self>,
+        State { chains, refused_updates, last_number, .. }: &mut State,
+        key: ChainKey,
+        record: &Record,
+        predecessors: Predecessors,
+        caller: oneshot::Sender<Outcome>,
+    ) -> Option<(EntryGuard, Prerequisites)> {
+        let (number, chain) = (*last_number, chains.entry(key.clone()).or_default());
+        // The calls of an unordered client share no request and no list of failures.
+        if !matches!(key, ChainKey::Streams(_)) {
+            if let Some(callers) = chain.join_entry(record) {
+                callers.push(caller);
+                return None;
+            }
+            if !chain.is_pending(&record.request_id)
+                && !chain.failed_records.admit_call(record.request_id)
+            {
+                match record.streams.is_empty() {
+                    true => drop(caller.send(Err(Error::PredecessorFailed))),
+                    false => {
+                        refused_updates.add_updates(vec![(record.request_id, vec![caller])], self);
+                    }
+                }
+                return None;
+            }
+        }
+        // A request has one `after`, so a row with its own is signed only after its trade's earlier rows.
+        let after = record.after.filter(|id| key != ChainKey::Client && !chain.is_pending(id));
+        let prerequisites = Prerequisites {
+            earlier_outcomes: after.map(|_| chain.subscribe_to_outcomes()).unwrap_or_default(),
+            predecessors: predecessors
+                .remove_implied(|(other, number)| *other == key && chain.contains_entry(*number)),
+        };
+        chain.push_entry(number, record, after, caller);
+        let cancellation_error = match key {
+            ChainKey::Streams(_) => Error::Signer("the call was cancelled".into()),
+            _ => Error::PredecessorFailed,
+        };
+        Some((self.build_guard(&key, number, cancellation_error), prerequisites))
     }
 
     pub fn list_failed_ids(&self) -> Vec<RequestId> {
@@ -200,7 +222,7 @@ impl Chains {
     pub fn fail_record(&self, request_id: RequestId) {
         let mut state = self.state.lock();
         let chain = state.chains.entry(ChainKey::Client).or_default();
-        if chain.join_entry(request_id).is_none() {
+        if !chain.is_pending(&request_id) {
             chain.failed_records.append_id(request_id);
         }
     }
@@ -325,15 +347,16 @@ impl EntryGuard {
     pub fn set_request(
         self,
         request: Request,
-        permit: OwnedSemaphorePermit,
+        permit: Arc<OwnedSemaphorePermit>,
         jobs: &mpsc::UnboundedSender<Job>,
     ) {
         self.store_request(SignedRequest { request, _permit: permit, jobs: jobs.downgrade() });
     }
 
-    pub fn complete_entry(mut self, result: Result<CommitCertificate, Error>) {
+    /// Returns `false` if the entry has another outcome, or a new request replaces this one.
+    pub fn complete_entry(mut self, result: Result<CommitCertificate, Error>) -> bool {
         self.error_on_drop = None;
-        self.report_result(result);
+        self.report_result(result)
     }
 
     fn store_request(mut self, signed: SignedRequest) {
@@ -350,20 +373,33 @@ impl EntryGuard {
         match dependency.sign_request(signer, outdated.to_envelope(), outdated.get_payload()).await
         {
             Ok(request) => self.store_request(SignedRequest { request, ..signed }),
-            Err(error) => self.complete_entry(Err(error)),
+            Err(error) => _ = self.complete_entry(Err(error)),
         }
     }
 
     fn is_owner(&self, chain: &Chain) -> bool {
-        self.revision.is_none() || self.revision == chain.get_revision(self.number)
+        chain.get_revision(self.number).is_some_and(|it| self.revision.unwrap_or(it) == it)
     }
 
-    fn report_result(&self, result: Result<CommitCertificate, Error>) {
+    fn report_result(&self, result: Result<CommitCertificate, Error>) -> bool {
+        let mut is_owner = false;
         self.chains.update_chain(&self.key, |chain| {
-            if self.is_owner(chain) {
+            is_owner = self.is_owner(chain);
+            if is_owner {
                 chain.complete_entry(self.number, result);
             }
         });
+        is_owner
+    }
+}
+
+impl std::fmt::Debug for Chains {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let state = self.state.lock();
+        (formatter.debug_struct("Chains"))
+            .field("chain_count", &state.chains.len())
+            .field("update_count", &state.updates.get_pending_count())
+            .finish()
     }
 }
 

@@ -8,7 +8,7 @@ use kiravale_types::{Position, RequestId, RequestKey};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::{ChainKey, Chains};
+use super::Chains;
 use crate::expiry::{MAX_SINGLE_LOOKUP_COUNT, RETRY_DELAY};
 use crate::outcome::{Outcome, send_outcome};
 use crate::{Error, RequestOutcome};
@@ -41,6 +41,13 @@ impl RefusedUpdates {
 }
 
 impl Chains {
+    /// Returns the entry with `request_id` as [`Error::Conflict`], or else [`Error::PredecessorFailed`].
+    pub(super) async fn look_up_update(self: &Arc<Self>, request_id: RequestId) -> Outcome {
+        let (sender, receiver) = oneshot::channel();
+        self.state.lock().refused_updates.add_updates(vec![(request_id, vec![sender])], self);
+        receiver.await.unwrap_or(Err(Error::Closed))
+    }
+
     async fn resolve_refused_updates(self: Arc<Self>) {
         let take_batch = || self.state.lock().refused_updates.take_batch();
         while let Some(batch) = take_batch() {
@@ -56,13 +63,7 @@ impl Chains {
                     }
                 },
             };
-            for ((request_id, callers), outcome) in batch.into_iter().zip(outcomes) {
-                if let Err(Error::Conflict(certificate)) = &outcome
-                    && certificate.entry.request.get_rejection().is_none()
-                    && let Some(chain) = self.state.lock().chains.get_mut(&ChainKey::Client)
-                {
-                    chain.failed_records.remove_id(request_id);
-                }
+            for ((_, callers), outcome) in batch.into_iter().zip(outcomes) {
                 send_outcome(callers, outcome);
             }
         }

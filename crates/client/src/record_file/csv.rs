@@ -181,6 +181,7 @@ impl Header {
             request_id,
             after,
             streams,
+            version_observed: false,
             recipients,
         })
     }

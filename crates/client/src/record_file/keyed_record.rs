@@ -41,6 +41,7 @@ pub fn parse_keyed_record(request_id: RequestId, json: &[u8]) -> Result<Record, 
         payload: decode_payload(fields.payload, fields.payload_base64)?.into(),
         after: after.map_err(|cause| format!("invalid `after`: {cause}"))?,
         streams: fields.streams,
+        version_observed: fields.version_observed,
         recipients: fields.recipients,
     })
 }

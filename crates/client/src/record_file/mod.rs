@@ -95,6 +95,7 @@ struct Fields {
     request_id: Option<String>,
     after: Option<String>,
     streams: Vec<StreamUpdate>,
+    version_observed: bool,
     recipients: Option<Vec<String>>,
 }
 
@@ -113,6 +114,8 @@ struct JsonRow<'a> {
     expected_version: Option<u64>,
     writers: Option<Writers>,
     streams: Option<Vec<StreamUpdate>>,
+    #[serde(default)]
+    version_observed: bool,
     /// `null` is an error, because an unset variable of the producer must not publish the payload.
     #[serde(default, deserialize_with = "deserialize_present")]
     recipients: Option<JsonRecipients>,
@@ -234,6 +237,7 @@ impl<R: BufRead> RecordReader<R> {
             payload: payload.into(),
             after,
             streams: fields.streams,
+            version_observed: fields.version_observed,
             recipients,
         };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
@@ -347,6 +351,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         expected_version,
         writers,
         streams,
+        version_observed,
         recipients,
     } = serde_json::from_str(line.trim_end()).map_err(describe)?;
     let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
@@ -361,7 +366,17 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         Some(JsonRecipients::Text(text)) => Some(parse_recipients(&text)?),
         None => None,
     };
-    Ok(Fields { kind, trade_id, payload, payload_base64, request_id, after, streams, recipients })
+    Ok(Fields {
+        kind,
+        trade_id,
+        payload,
+        payload_base64,
+        request_id,
+        after,
+        streams,
+        version_observed,
+        recipients,
+    })
 }
 
 fn decode_payload(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>, String> {

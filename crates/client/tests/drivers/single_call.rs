@@ -43,6 +43,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "connect" => client.connect().await?,
         "submit" => _ = client.submit(record).await?,
         "start_submission" => _ = client.start_submission(record).await?.await?,
+        "submit_isolated" => _ = client.submit_isolated(record).await?,
+        "start_batch" => _ = client.start_batch().start_submission(record).await?.await?,
         "start_row_submission" => _ = client.start_row_submission(record, false).await?.await?,
         "submit_signed" => assert_eq!(&client.submit_signed(request.clone()).await?.entry, entry),
         "clone_with_home" => _ = client.clone_with_home(None)?.submit(record).await?,

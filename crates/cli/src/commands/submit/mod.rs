@@ -110,6 +110,8 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
     let record = Record {
         after: arguments.after,
         streams: arguments.updates.build_updates()?,
+        // One command has no earlier update whose version it could have assumed.
+        version_observed: true,
         recipients,
         ..Record::new(kind, trade_id, payload)
     };

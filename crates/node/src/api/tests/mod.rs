@@ -15,6 +15,8 @@ mod limits;
 mod lying_server;
 mod ordering;
 mod outdated_ledger;
+mod pipeline_programs;
+mod pipelines;
 mod reads;
 mod receipts;
 mod shared_connections;

@@ -1,24 +1,36 @@
 //! Streams through the SDK (R6).
 
-use futures::future::{join_all, try_join_all};
-use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Submission, Writers};
+use futures::future::join_all;
+use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Writers};
 use kiravale_types::encoding::{format_json, parse_strict_json};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::stream::{StreamCondition, StreamProof};
-use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, RequestId, ValidatorIndex};
+use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, ValidatorIndex};
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use super::receipts::create_auditor;
 use crate::api::FalseHistorySettings;
 
-fn build_record(versions: &[(&str, u64)]) -> Record {
+pub fn build_record(versions: &[(&str, u64)]) -> Record {
     let updates =
         versions.iter().map(|&(name, it)| StreamUpdate::new(name).with_expected_version(it));
     updates.fold(Record::new(EntryKind::PaymentRelease, "LC-1", "paid"), Record::with_stream)
 }
 
-async fn submit_all(client: &Client, records: &[Record]) -> Vec<Result<CommitCertificate, Error>> {
+pub async fn submit_all(
+    client: &Client,
+    records: &[Record],
+) -> Vec<Result<CommitCertificate, Error>> {
     wait_for(join_all(records.iter().map(|record| client.submit(record.clone())))).await
+}
+
+pub async fn submit_batch(
+    client: &Client,
+    records: &[Record],
+) -> Vec<Result<CommitCertificate, Error>> {
+    let batch = client.start_batch();
+    let submit = async |record: &Record| batch.start_submission(record.clone()).await?.await;
+    wait_for(join_all(records.iter().map(submit))).await
 }
 
 fn get_rejection(result: Result<impl std::fmt::Debug, Error>) -> CommitCertificate {
@@ -54,7 +66,9 @@ async fn a_race_has_one_winner_and_no_retry_or_look_up_changes_an_outcome() {
                 entry
             );
         }
-        let changed = build_record(&[("payment", 1)]).with_request_id(record.request_id);
+        let changed = build_record(&[("payment", 1)])
+            .with_request_id(record.request_id)
+            .with_version_observed();
         assert!(matches!(wait_for(other_key.submit(changed)).await, Err(Error::Conflict(_))));
     }
     let retry = wait_for(cluster.create_client(winner_index + 4).submit(record.clone())).await;
@@ -74,8 +88,10 @@ async fn pipelined_updates_keep_their_order_across_streams_and_a_second_client()
         _ => vec![build_record(&[("first", version)]), build_record(&[("second", version)])],
     }));
     // The second client repeats what the first has recorded, as after a restart.
-    for records in [&records[..150], &records[100..]] {
-        let outcomes = submit_all(&cluster.create_client(0), records).await;
+    let mut repeated_records = records[100..].to_vec();
+    repeated_records[..2].iter_mut().for_each(|record| record.version_observed = true);
+    for records in [&records[..150], &repeated_records] {
+        let outcomes = submit_batch(&cluster.create_client(0), records).await;
         outcomes.into_iter().for_each(|outcome| drop(outcome.unwrap()));
     }
     for name in ["first", "second"] {
@@ -101,7 +117,7 @@ async fn a_pipelined_update_never_applies_to_the_version_of_a_rival() {
         &[("title", 1)],
         &[("other", 1), ("title", 2)],
     ];
-    let outcomes = submit_all(&client, &versions.map(build_record)).await;
+    let outcomes = submit_batch(&client, &versions.map(build_record)).await;
     assert!(
         matches!(
             outcomes[..],
@@ -116,7 +132,7 @@ async fn a_pipelined_update_never_applies_to_the_version_of_a_rival() {
         "{outcomes:?}"
     );
     assert_eq!(wait_for(client.get_stream("title")).await.unwrap().version, 1);
-    wait_for(client.submit(build_record(&[("title", 1)]))).await.unwrap();
+    wait_for(client.submit(build_record(&[("title", 1)]).with_version_observed())).await.unwrap();
 }
 
 #[tokio::test]
@@ -125,9 +141,8 @@ async fn no_edit_of_a_proof_hides_a_version() {
     let (client, committee) = (cluster.create_client(0), &cluster.fixture.committee);
     let (_, empty_proof) = wait_for(client.prove_stream("title")).await.unwrap();
     assert_eq!(empty_proof.verify(committee).unwrap().state, None);
-    wait_for(try_join_all((0..3).map(|it| client.submit(build_record(&[("title", it)])))))
-        .await
-        .unwrap();
+    let outcomes = submit_batch(&client, &[0, 1, 2].map(|it| build_record(&[("title", it)]))).await;
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
     let (_, absence) = wait_for(client.prove_stream("other")).await.unwrap();
     assert_eq!(absence.verify(committee).unwrap().state, None);
     let text = format_json(&wait_for(client.prove_stream("title")).await.unwrap().1);
@@ -174,7 +189,7 @@ async fn the_successor_of_a_conflict_or_of_a_rejected_row_is_never_recorded() {
     let (client, plain) = (cluster.create_client(0), build_record(&[]));
     wait_for(client.submit(plain.clone())).await.unwrap();
     let conflict = build_record(&[("title", 0)]).with_request_id(plain.request_id);
-    let outcomes = submit_all(&client, &[conflict, build_record(&[("title", 1)])]).await;
+    let outcomes = submit_batch(&client, &[conflict, build_record(&[("title", 1)])]).await;
     assert!(
         matches!(outcomes[..], [Err(Error::Conflict(_)), Err(Error::PredecessorFailed)]),
         "{outcomes:?}"
@@ -193,7 +208,7 @@ async fn the_successor_of_a_conflict_or_of_a_rejected_row_is_never_recorded() {
 async fn a_rejection_fails_no_update_of_another_stream() {
     let cluster = Cluster::start().await;
     let versions: [&[_]; 3] = [&[("first", 0), ("second", 0)], &[("first", 5)], &[("second", 1)]];
-    let outcomes = submit_all(&cluster.create_client(0), &versions.map(build_record)).await;
+    let outcomes = submit_batch(&cluster.create_client(0), &versions.map(build_record)).await;
     assert!(matches!(outcomes[..], [Ok(_), Err(Error::StreamRejected(_)), Ok(_)]), "{outcomes:?}");
 }
 
@@ -203,28 +218,24 @@ async fn a_pipelined_retry_behind_a_rejection_returns_its_position() {
     let (client, records) =
         (cluster.create_client(0), [0, 0, 1].map(|it| build_record(&[("title", it)])));
     for (record, is_recorded) in records.iter().zip([true, false, true]) {
-        assert_eq!(wait_for(client.submit(record.clone())).await.is_ok(), is_recorded);
+        assert_eq!(
+            wait_for(client.submit(record.clone().with_version_observed())).await.is_ok(),
+            is_recorded
+        );
     }
-    assert!(submit_all(&client, &records[1..]).await[1].is_ok(), "K593");
+    assert!(submit_batch(&client, &records[1..]).await[1].is_ok(), "K593");
 }
 
 #[tokio::test]
-async fn an_update_follows_a_failure_that_its_caller_has_not_seen() {
-    let cluster = Cluster::start().await;
-    let (client, first) = (cluster.create_client(0), build_record(&[("title", 0)]));
-    wait_for(client.submit(build_record(&[("title", 0)]))).await.unwrap();
-    let _unpolled = wait_for(client.start_submission(first.clone())).await.unwrap();
-    wait_for(client.submit(first)).await.unwrap_err();
-    assert!(wait_for(client.submit(build_record(&[("title", 1)]))).await.is_err(), "K590");
-}
-
-#[tokio::test]
-async fn a_competing_update_neither_overtakes_nor_breaks_a_pipeline() {
+async fn a_competing_update_does_not_overtake_and_its_successor_is_not_recorded() {
     let cluster = Cluster::start().await;
     let records = [0, 1, 1, 2].map(|version| build_record(&[("title", version)]));
-    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    let outcomes = submit_batch(&cluster.create_client(0), &records).await;
     assert!(
-        matches!(outcomes[..], [Ok(_), Ok(_), Err(Error::StreamRejected(_)), Ok(_)]),
+        matches!(
+            outcomes[..],
+            [Ok(_), Ok(_), Err(Error::StreamRejected(_)), Err(Error::PredecessorFailed)]
+        ),
         "{outcomes:?}"
     );
 }
@@ -251,7 +262,7 @@ async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
     let (client, mut records) =
         (cluster.create_client(0), [0, 0, 1, 7, 2, 9].map(|it| build_record(&[("title", it)])));
     for record in &records[..5] {
-        drop(wait_for(client.submit(record.clone())).await);
+        drop(wait_for(client.submit(record.clone().with_version_observed())).await);
     }
     records[4].streams[0].expected_version = Some(8);
     let config = ClientConfig { is_ordered: true, ..build_config() };
@@ -260,8 +271,8 @@ async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
     let submit_row =
         async |row: &Record| row_client.start_row_submission(row.clone(), true).await?.await;
     for outcomes in [
-        submit_all(&client, &records[1..]).await,
-        submit_all(&cluster.create_client(4), &records[1..]).await,
+        submit_batch(&client, &records[1..]).await,
+        submit_batch(&cluster.create_client(4), &records[1..]).await,
         submit_all(&ordered, &records[1..]).await,
         wait_for(join_all(records[1..].iter().map(submit_row))).await,
     ] {
@@ -279,63 +290,16 @@ async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
             "{outcomes:?}"
         );
     }
-    assert!(!ordered.get_failed_request_ids().contains(&records[2].request_id));
-}
-
-/// Starts an update of version 0 of `name`, which another client has just created. It returns once `client`
-/// has received the rejection, because a competing update waits for that.
-async fn start_losing_update(
-    cluster: &Cluster,
-    client: &Client,
-    name: &str,
-) -> (RequestId, Submission) {
-    wait_for(cluster.create_client(0).submit(build_record(&[(name, 0)]))).await.unwrap();
-    let other_name = format!("{name}-other");
-    let record = build_record(&[(name, 0), (&other_name, 0)]);
-    let submission = wait_for(client.start_submission(record.clone())).await.unwrap();
-    wait_for(client.submit(build_record(&[(&other_name, 0)]))).await.unwrap();
-    (record.request_id, submission)
-}
-
-#[tokio::test]
-async fn a_failure_blocks_its_successor_until_the_caller_knows_of_it() {
-    let cluster = Cluster::start().await;
-    let client = cluster.create_client(0);
-    let is_refused = async |record| match wait_for(client.submit(record)).await {
-        Err(Error::PredecessorFailed) => true,
-        result => result.map(|_| false).unwrap(),
-    };
-    let build_successor = |name| build_record(&[(name, 1)]);
-
-    let (request_id, submission) = start_losing_update(&cluster, &client, "held").await;
-    wait_for(client.get_stream("held")).await.unwrap();
-    // These updates cause a pruning.
-    submit_all(&client, &Vec::from_iter((0..1100).map(|it| build_record(&[("long", it)])))).await;
-    for _ in 0..2 {
-        assert!(is_refused(build_successor("held")).await);
-    }
-    get_rejection(wait_for(submission).await);
-    assert!(is_refused(build_successor("held").with_after(request_id)).await);
-    assert!(!is_refused(build_successor("held")).await);
-
-    drop(start_losing_update(&cluster, &client, "dropped").await);
-    assert!(is_refused(build_successor("dropped")).await);
-    assert!(!is_refused(build_successor("dropped")).await);
-
-    drop(start_losing_update(&cluster, &client, "read").await);
-    wait_for(client.get_stream("read")).await.unwrap();
-    assert!(!is_refused(build_successor("read")).await);
-
-    let _unread = start_losing_update(&cluster, &client, "any").await;
-    assert!(is_refused(build_record(&[]).with_stream(StreamUpdate::new("any"))).await);
+    assert_eq!(ordered.get_failed_request_ids().first(), Some(&records[1].request_id));
 }
 
 #[tokio::test]
 async fn a_second_pipeline_behind_a_pending_one_never_applies_to_the_version_of_a_rival() {
     let cluster = Cluster::start().await;
     wait_for(cluster.create_client(0).submit(build_record(&[("title", 0)]))).await.unwrap();
-    let records = [5, 0, 1].map(|version| build_record(&[("title", version)]));
-    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    let mut records = [5, 0, 1].map(|version| build_record(&[("title", version)]));
+    records[0].version_observed = true;
+    let outcomes = submit_batch(&cluster.create_client(0), &records).await;
     assert!(matches!(outcomes[2], Err(Error::PredecessorFailed)), "{outcomes:?}");
 }
 

@@ -1,0 +1,66 @@
+//! Finds the requests whose `after` names a rejection (R6). That is final, so they can never commit, although
+//! validators only report their predecessor as missing.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use kiravale_types::{CertifiedHead, Position, Request, RequestId};
+use tokio::time::sleep;
+
+use crate::Error;
+use crate::expiry::RETRY_DELAY;
+use crate::reads::Reader;
+
+/// A request of the client's own key whose `after` is a request id.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct WaitingRequest {
+    request_id: RequestId,
+    after: RequestId,
+}
+
+pub(crate) type WaitingRequests = HashSet<WaitingRequest>;
+
+impl WaitingRequest {
+    pub fn from_request(request: &Request, reader: &Reader) -> Option<Self> {
+        let after = request.get_after().filter(|it| !it.is_label())?;
+        // A bulk look-up finds only the requests of the caller's member.
+        (request.get_client() == reader.pool.identity.signer.get_public_key())
+            .then(|| Self { request_id: request.get_key().request_id, after })
+    }
+}
+
+/// Returns those of `requests` whose `after` is rejected and whose own id has no entry. An empty result
+/// takes at least [`RETRY_DELAY`], which limits the rate of look-ups.
+pub(crate) async fn find_rejected_predecessors(
+    reader: Arc<Reader>,
+    requests: WaitingRequests,
+) -> WaitingRequests {
+    let requests = select_requests(&reader, Vec::from_iter(requests)).await.unwrap_or_default();
+    if requests.is_empty() {
+        sleep(RETRY_DELAY).await;
+    }
+    requests.into_iter().collect()
+}
+
+async fn select_requests(
+    reader: &Arc<Reader>,
+    mut requests: Vec<WaitingRequest>,
+) -> Result<Vec<WaitingRequest>, Error> {
+    let get_end =
+        |head: Option<Arc<CertifiedHead>>| Position(head.map_or(0, |head| head.header.entry_count));
+    let end = get_end(reader.read_range(Position(0), 0).await?.head);
+    // A rejection is an entry, and no record.
+    for include_rejections in [true, false] {
+        let request_ids = Vec::from_iter(requests.iter().map(|it| it.after));
+        let mut origins =
+            reader.find_requests(&request_ids, end, include_rejections).await?.into_iter();
+        requests.retain(|_| origins.next().flatten().is_some() == include_rejections);
+    }
+    if !requests.is_empty() {
+        let end = get_end(reader.get_latest_head().await?);
+        let request_ids = Vec::from_iter(requests.iter().map(|it| it.request_id));
+        let mut origins = reader.find_requests(&request_ids, end, true).await?.into_iter();
+        requests.retain(|_| origins.next() == Some(None));
+    }
+    Ok(requests)
+}

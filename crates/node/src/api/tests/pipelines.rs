@@ -1,0 +1,233 @@
+//! What a stream update depends on (`docs/streams.md`, "Pipelining"), one case for each rule.
+
+use std::sync::atomic::Ordering;
+
+use futures::future::join_all;
+use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Writers};
+use kiravale_types::{CommitCertificate, RequestId};
+
+use super::cluster::{Cluster, build_config, wait_for, wait_until};
+use super::streams::{build_record, submit_all, submit_batch};
+
+type Outcome = Result<CommitCertificate, Error>;
+
+/// Returns updates of the stream `name` that expect the versions from 0.
+fn build_pipeline<const LENGTH: usize>(name: &str) -> [Record; LENGTH] {
+    std::array::from_fn(|version| build_record(&[(name, version as u64)]))
+}
+
+fn add_afters<const LENGTH: usize>(mut records: [Record; LENGTH]) -> [Record; LENGTH] {
+    (1..LENGTH).for_each(|index| records[index].after = Some(records[index - 1].request_id));
+    records
+}
+
+fn change_payload(record: &Record) -> Record {
+    Record { payload: "changed".into(), ..record.clone() }
+}
+
+fn invalidate_record(record: &Record) -> Record {
+    Record { trade_id: "LC-1 ".into(), ..record.clone() }
+}
+
+fn create_ordered_client(cluster: &Cluster) -> Client {
+    let config = ClientConfig { is_ordered: true, ..build_config() };
+    cluster.create_configured_client(&cluster.fixture.client_keys[0], config)
+}
+
+async fn create_rival_stream(cluster: &Cluster, name: &str) {
+    let creation = StreamUpdate::new(name).with_writers(Writers::Anyone);
+    let record = build_record(&[]).with_stream(creation);
+    wait_for(cluster.create_client(1).submit(record)).await.unwrap();
+}
+
+/// Starts each call once the previous one has its outcome.
+async fn submit_in_turn(client: &Client, records: &[Record]) -> Vec<Outcome> {
+    let mut outcomes = Vec::new();
+    for record in records {
+        outcomes.push(wait_for(client.submit(record.clone())).await);
+    }
+    outcomes
+}
+
+#[track_caller]
+fn assert_outcomes(outcomes: &[Outcome], expected: &str) {
+    let names = outcomes.iter().map(|outcome| match outcome {
+        Ok(_) => "Ok".to_owned(),
+        Err(error) => format!("{error:?}").split('(').next().unwrap().to_owned(),
+    });
+    assert_eq!(Vec::from_iter(names).join(" "), expected);
+}
+
+#[tokio::test]
+async fn an_expected_version_without_a_source_is_refused_before_it_is_sent() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, record) = (cluster.create_client(0), build_record(&[("title", 1)]));
+    let outcomes = [
+        wait_for(client.submit(record.clone())).await,
+        wait_for(client.submit_isolated(record.clone())).await,
+        wait_for(create_ordered_client(&cluster).submit(record.clone())).await,
+    ];
+    assert_outcomes(&outcomes, "VersionSource VersionSource VersionSource");
+    let versions: [&[_]; 4] =
+        [&[("title", 1)], &[("title", 1)], &[("title", 2)], &[("title", 3), ("other", 1)]];
+    assert_outcomes(
+        &submit_batch(&client, &versions.map(build_record)).await,
+        "VersionSource VersionSource PredecessorFailed VersionSource",
+    );
+    assert_eq!(cluster.get_lane_request_counts().iter().sum::<usize>(), 1);
+    wait_for(client.submit(record.with_version_observed())).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_successors_of_a_rejection_fail_whenever_their_calls_start() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, expected) =
+        (cluster.create_client(0), "StreamRejected PredecessorFailed PredecessorFailed");
+    let build_records = || add_afters(build_pipeline::<3>("title"));
+    assert_outcomes(&submit_all(&client, &build_records()).await, expected);
+    let records = build_records();
+    assert_outcomes(&submit_in_turn(&client, &records).await, expected);
+    let outcome = wait_for(cluster.create_client(0).submit_isolated(records[1].clone())).await;
+    assert_outcomes(&[outcome], "PredecessorFailed");
+    assert_eq!(wait_for(client.get_stream("title")).await.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn a_batch_does_not_build_on_another_call_of_its_client() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let competitor = client.start_submission(build_record(&[("title", 0)])).await.unwrap();
+    wait_until(|| cluster.get_lane_request_counts().iter().sum::<usize>() > 0).await;
+    let (batch, mut submissions) = (client.start_batch(), vec![competitor]);
+    for record in build_pipeline::<2>("title") {
+        submissions.push(batch.start_submission(record).await.unwrap());
+    }
+    cluster.is_stalled.store(false, Ordering::Relaxed);
+    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok StreamRejected PredecessorFailed");
+}
+
+#[tokio::test]
+async fn an_invalid_update_fails_the_later_ones_of_its_batch_and_no_other_call() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, [first, second]) = (cluster.create_client(0), build_pipeline("title"));
+    let first = first.clone().with_after(first.request_id);
+    assert_outcomes(&submit_batch(&client, &[first, second]).await, "After PredecessorFailed");
+    let unconditional = build_record(&[]).with_stream(StreamUpdate::new("title"));
+    let records =
+        [invalidate_record(&unconditional), unconditional.with_request_id(RequestId::generate())];
+    assert_outcomes(&submit_in_turn(&client, &records).await, "Invalid Ok");
+}
+
+#[tokio::test]
+async fn no_new_update_is_recorded_behind_a_changed_one() {
+    let cluster = Cluster::start().await;
+    for (changed_index, expected) in [
+        "Conflict Ok Ok PredecessorFailed",
+        "Ok Conflict Ok PredecessorFailed",
+        "Ok Ok Conflict PredecessorFailed",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let name = format!("title-{changed_index}");
+        let (client, mut records) = (cluster.create_client(0), build_pipeline::<4>(&name));
+        assert_outcomes(&submit_batch(&client, &records[..3]).await, "Ok Ok Ok");
+        let last_record = records[3].clone().with_after(records[2].request_id);
+        records[changed_index] = change_payload(&records[changed_index]);
+        let (ordered, linked_records) =
+            (create_ordered_client(&cluster), add_afters(records.clone()));
+        assert_outcomes(&submit_batch(&client, &records).await, expected);
+        assert_outcomes(&submit_all(&ordered, &records).await, expected);
+        assert_outcomes(&submit_all(&cluster.create_client(0), &linked_records).await, expected);
+        assert_outcomes(
+            &submit_in_turn(&cluster.create_client(0), &linked_records).await,
+            expected,
+        );
+        // An isolated call states only the id of its predecessor.
+        wait_for(client.submit_isolated(last_record)).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_conflicting_update_stays_in_the_failed_list_behind_another_failure() {
+    let cluster = Cluster::start().await;
+    let [first, second] = build_pipeline("title");
+    let client = create_ordered_client(&cluster);
+    wait_for(client.submit(first.clone())).await.unwrap();
+    for client in [client, create_ordered_client(&cluster)] {
+        let plain = build_record(&[]);
+        let mut records = [invalidate_record(&plain), change_payload(&first), second.clone()];
+        assert_outcomes(
+            &submit_in_turn(&client, &records).await,
+            "Invalid Conflict PredecessorFailed",
+        );
+        assert!(client.get_failed_request_ids().contains(&first.request_id));
+        records[0] = plain;
+        submit_in_turn(&client, &records).await.pop().unwrap().unwrap_err();
+    }
+}
+
+#[tokio::test]
+async fn an_ordered_update_does_not_pass_the_changed_retry_of_a_pending_one() {
+    let cluster = Cluster::start().await;
+    let [first, second] = build_pipeline("title");
+    let records = [first.clone(), change_payload(&first), second];
+    let outcomes = submit_all(&create_ordered_client(&cluster), &records).await;
+    assert_outcomes(&outcomes, "Ok Conflict PredecessorFailed");
+}
+
+#[tokio::test]
+async fn updates_with_after_commit_in_any_order_of_their_calls() {
+    let cluster = Cluster::start().await;
+    let mut records = add_afters(build_pipeline::<3>("title"));
+    records.reverse();
+    assert_outcomes(&submit_all(&cluster.create_client(0), &records).await, "Ok Ok Ok");
+}
+
+#[tokio::test]
+async fn an_update_follows_a_predecessor_that_failed_here_and_is_recorded_elsewhere() {
+    let cluster = Cluster::start().await;
+    let (client, other) = (cluster.create_client(0), cluster.create_client(0));
+    let [first, second] = add_afters(build_pipeline("invalid"));
+    wait_for(client.submit(invalidate_record(&first))).await.unwrap_err();
+    let submission = client.start_submission(second).await.unwrap();
+    wait_for(other.submit(first)).await.unwrap();
+    wait_for(submission).await.unwrap();
+
+    create_rival_stream(&cluster, "refused").await;
+    let records = add_afters(build_pipeline::<3>("refused"));
+    assert_outcomes(&submit_all(&client, &records[..2]).await, "StreamRejected PredecessorFailed");
+    let retry = Record { after: None, ..records[1].clone() }.with_version_observed();
+    wait_for(other.submit(retry)).await.unwrap();
+    wait_for(client.submit(records[2].clone())).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_retry_replaces_a_mistaken_after() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second]) = (cluster.create_client(0), build_pipeline("title"));
+    let mistaken = first.clone().with_after(RequestId::generate());
+    let records = [mistaken, second.with_after(first.request_id), first];
+    assert_outcomes(&submit_all(&client, &records).await, "Ok Ok Ok");
+}
+
+#[tokio::test]
+async fn a_pipeline_is_sent_without_waiting_for_any_outcome() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client_without_timeout(0);
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let (batch, mut submissions) = (client.start_batch(), Vec::new());
+    for (in_batch, linked) in
+        build_pipeline::<20>("batch").into_iter().zip(add_afters(build_pipeline::<20>("after")))
+    {
+        submissions.push(batch.start_submission(in_batch).await.unwrap());
+        submissions.push(client.start_submission(linked).await.unwrap());
+    }
+    wait_until(|| cluster.get_lane_request_counts().iter().sum::<usize>() == 40).await;
+    cluster.is_stalled.store(false, Ordering::Relaxed);
+    assert!(wait_for(join_all(submissions)).await.iter().all(Result::is_ok));
+}
