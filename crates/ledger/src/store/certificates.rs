@@ -95,9 +95,20 @@ pub fn find_last_head(
     let mut candidates = manifest.list_heads();
     candidates.retain(&mut is_candidate);
     if let Some(file) = ignore_damage(SparseFile::open_read_only(directory, committee))? {
-        let mut records = file.iter_valid(0..file.count_records()?);
-        let last = records.rfind(|it| it.as_ref().map_or(true, |(_, stored)| is_candidate(stored)));
-        candidates.extend(last.transpose()?.map(|(_, stored)| stored));
+        // The last records may be out of order, so the search ends only at a lower predecessor.
+        let mut highest: Option<StoredHead> = None;
+        for record in file.iter_valid(0..file.count_records()?).rev() {
+            let (_, stored) = record?;
+            let (height, highest_height) =
+                (stored.head.header.height, highest.as_ref().map(|it| it.head.header.height));
+            if Some(height) < highest_height {
+                break;
+            }
+            if Some(height) > highest_height && is_candidate(&stored) {
+                highest = Some(stored);
+            }
+        }
+        candidates.extend(highest);
     }
     // Of equal heights, this selects the sparse record.
     let head = candidates.into_iter().max_by_key(|stored| stored.head.header.height);

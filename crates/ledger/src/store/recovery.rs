@@ -4,6 +4,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use kiravale_types::merkle::Frontier;
 use kiravale_types::{Committee, Height, Position, Timestamp};
@@ -285,6 +286,7 @@ impl Recovery<'_> {
             repair_lock: Mutex::default(),
             failure: Default::default(),
             is_closed: Default::default(),
+            is_reopening_useless: Default::default(),
         };
         Ok((Ledger::new(shared, builder), start))
     }
@@ -385,5 +387,6 @@ fn finish_recovery(
     shared.restore_set_history()?;
     shared.state.write().chain_state = ledger.get_chain_state();
     shared.state.write().head = head;
+    shared.is_reopening_useless.store(shared.has_intact_retained_blocks()?, Ordering::SeqCst);
     Ok(ledger)
 }

@@ -7,6 +7,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 use kiravale_types::merkle::Frontier;
@@ -146,24 +147,30 @@ impl Shared {
 
     /// Stops the ledger if reopening it would recover retained blocks.
     pub fn check_retained_blocks(&self) -> io::Result<()> {
-        let Some(file) = open_retained_file(&self.directory, &self.get_committee())? else {
+        if self.is_reopening_useless.load(Ordering::SeqCst) || !self.has_intact_retained_blocks()? {
             return Ok(());
+        }
+        self.sync_head()?;
+        Err(self.record_reopening("the retained blocks after the head are intact"))
+    }
+
+    /// Returns whether the blocks from the head to the next retained certificate verify.
+    pub fn has_intact_retained_blocks(&self) -> io::Result<bool> {
+        let Some(file) = open_retained_file(&self.directory, &self.get_committee())? else {
+            return Ok(false);
         };
         let head = self.state.read().head.clone();
         let Some(start) = ignore_damage(self.load_scan_start(head.as_ref()))? else {
-            return Ok(());
+            return Ok(false);
         };
         let mut records = iter_records(&file, 0)?.filter_map(|record| Some(record.ok()?.1));
         let next = records.find(|it| {
             it.head.header.height > start.parent.height && it.is_valid(&self.get_committee())
         });
-        let Some(next) = next else { return Ok(()) };
+        let Some(next) = next else { return Ok(false) };
         match self.verify_blocks(start, next) {
-            Ok(()) => {
-                self.sync_head()?;
-                Err(self.record_reopening("the retained blocks after the head are intact"))
-            }
-            Err(ScanError::Corrupt(_)) => Ok(()),
+            Ok(()) => Ok(true),
+            Err(ScanError::Corrupt(_)) => Ok(false),
             Err(ScanError::Io(error)) => Err(error),
         }
     }

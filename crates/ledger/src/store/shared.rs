@@ -64,6 +64,9 @@ pub struct Shared {
     /// Set when the `Ledger` is dropped. Another one may then own the files, so remaining handles
     /// must not write.
     pub is_closed: AtomicBool,
+    /// Whether recovery has ended before intact blocks, because of false certificate records. Another
+    /// recovery would do the same, so only catch-up extends the ledger.
+    pub is_reopening_useless: AtomicBool,
 }
 
 /// What the last sync has made durable.
