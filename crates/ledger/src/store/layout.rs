@@ -89,7 +89,7 @@ fn read_format(directory: &Path) -> io::Result<Option<(Digest, std::num::NonZero
         let message = format!("ledger has format version {version}, expected 1 to {VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, message));
     }
-    BorshDeserialize::deserialize(&mut &fields[..]).map(Some)
+    Ok(BorshDeserialize::deserialize(&mut &fields[..]).ok())
 }
 
 /// Returns the version in the format file, unless that is missing or damaged.

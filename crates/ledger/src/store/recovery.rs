@@ -127,8 +127,9 @@ pub fn recover_ledger(
                     Some(_) => u64::MAX,
                     None => ledger.shared.find_chain_end(target.as_ref())?.max(certified_offset),
                 };
-                // The volume of missing blocks may yet be mounted.
-                let min_retained_end = certified_offset.min(durable_bytes);
+                // The volume of missing blocks may yet be mounted. No vote covers the offset of a
+                // certificate, so only an authentic length shows that they have existed.
+                let min_retained_end = certified_offset.min(durable_length.unwrap_or(0));
                 if ledger.lost_positions.is_none() && recovery.is_last_commit(end_offset) {
                     ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
                 }

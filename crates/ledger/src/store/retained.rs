@@ -182,9 +182,16 @@ impl Shared {
             return Ok(());
         };
         let height = self.state.read().chain_state.header.height;
-        if self.count_retained_bytes() > 0
-            || height < find_last_height(&file, &self.get_committee())?
-        {
+        if let Some((_, last)) = find_last_record(&file, Height(u64::MAX), &self.get_committee())? {
+            if height < last.head.header.height {
+                return Ok(());
+            }
+            // No vote covers its offset. The head has reached its block, so one beyond the head is false.
+            if last.end_offset > self.get_byte_count() {
+                self.segment_writer.release_retained_bytes(last.end_offset);
+            }
+        }
+        if self.count_retained_bytes() > 0 {
             return Ok(());
         }
         self.sync_head()?;

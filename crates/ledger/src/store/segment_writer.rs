@@ -127,6 +127,13 @@ impl SegmentWriter {
         self.retained_end.fetch_max(offset, Ordering::Relaxed);
     }
 
+    /// Ends the retention, unless it reaches beyond `offset`.
+    pub fn release_retained_bytes(&self, offset: u64) {
+        if self.get_retained_end() <= offset {
+            self.retained_end.store(0, Ordering::Relaxed);
+        }
+    }
+
     pub fn get_retained_end(&self) -> u64 {
         self.retained_end.load(Ordering::Relaxed)
     }

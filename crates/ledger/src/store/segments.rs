@@ -156,7 +156,9 @@ impl Segments {
         const READ_BYTES: u64 = 1 << 20;
         let first_offset = offsets.start - offsets.start % SECTOR_BYTES as u64;
         for start in (first_offset..offsets.end).step_by(READ_BYTES as usize) {
-            let bytes = ignore_damage(self.read_exact(start..offsets.end.min(start + READ_BYTES)))?;
+            let bytes = ignore_damage(
+                self.read_exact(start..offsets.end.min(start.saturating_add(READ_BYTES))),
+            )?;
             // The zeros may also begin where the durable bytes end, inside a sector.
             let is_zero = |sector: &[u8]| sector.iter().rev().take(64).all(|&byte| byte == 0);
             if bytes.is_none_or(|bytes| bytes.chunks(SECTOR_BYTES).any(is_zero)) {

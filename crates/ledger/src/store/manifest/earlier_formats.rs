@@ -69,6 +69,10 @@ pub fn read_manifest(
     };
     let head = head.filter(|head| head.is_valid(committee));
     // A sync writes `tail-copy` first, so `durable-length` may be the older of the two.
+    // The new manifest authenticates the length, so it must be that of a certificate, whose
+    // block can refute it later.
+    let has_secret = key.is_some_and(|key| *key != StorageKey::PUBLIC);
+    let durable_bytes = durable_bytes.filter(|&length| length == 0 || !has_secret);
     let durable_bytes = durable_bytes.max(head.as_ref().map(|head| head.end_offset));
     let segment_bytes = layout::read_segment_bytes(directory)?;
     let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::SEGMENT_BYTES);
