@@ -19,6 +19,8 @@ use crate::{Disk, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The last record may be torn, so [`read_newest_heads`] also reads the one before it.
 const NEWEST_RECORD_COUNT: usize = 2;
+/// Bounds the records that an append reads to find the last certificate in the file.
+const SEARCHED_RECORD_COUNT: u64 = 16;
 /// A rebuild accepts the erased records of another key between certificates that are at most this
 /// many intervals apart.
 const MAX_ERASED_INTERVALS: u64 = 16;
@@ -352,11 +354,8 @@ impl Certificates {
     pub fn store_head_after_gap(&self, head: &StoredHead) -> io::Result<()> {
         let mut writer = self.writer.lock();
         let writer = writer.as_mut().expect("recovery precedes every commit");
-        for _ in 0..(head.end_offset - writer.sparse_end_offset) / self.interval_bytes {
-            let index = writer.sparse_count;
-            self.sparse_file.0.write_record(index, &self.build_placeholder(index))?;
-            writer.sparse_count += 1;
-        }
+        let gap_count = (head.end_offset - writer.sparse_end_offset) / self.interval_bytes;
+        self.append_placeholders(writer, writer.sparse_count + gap_count)?;
         self.append_sparse(writer, head).and_then(|()| self.sync_data())
     }
 
@@ -461,6 +460,19 @@ impl Certificates {
     pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
         let Some(writer) = &*self.writer.lock() else { return Ok(None) };
         self.sparse_file.0.change_records(|records| records.remove_excess(writer.sparse_count))
+    }
+
+    /// Returns the file's path if its last record is an earlier certificate than the writer has stored
+    /// there. The next sync then stores that again.
+    pub fn unpin_displaced_head(&self) -> io::Result<Option<PathBuf>> {
+        let Some(writer) = &mut *self.writer.lock() else { return Ok(None) };
+        let Some(head) = &writer.last_sparse_head else { return Ok(None) };
+        let stored = self.sparse_file.0.read_head(writer.sparse_count - 1)?;
+        if stored.is_none_or(|stored| stored.end_offset >= head.end_offset) {
+            return Ok(None);
+        }
+        writer.unpinned_head.get_or_insert_with(|| head.clone());
+        Ok(Some(self.sparse_file.0.records.get_path().to_owned()))
     }
 
     /// Durably replaces the sparse certificates of the blocks at `offsets` with as many of `heads`
@@ -586,7 +598,24 @@ impl Certificates {
         self.erasure_key.read().build_placeholder(&self.sparse_file.0, index)
     }
 
+    /// Extends the file to `record_count` records, unless it has as many.
+    fn append_placeholders(&self, writer: &mut Writer, record_count: u64) -> io::Result<()> {
+        for index in writer.sparse_count..record_count {
+            self.sparse_file.0.write_record(index, &self.build_placeholder(index))?;
+            writer.sparse_count += 1;
+        }
+        Ok(())
+    }
+
     fn append_sparse(&self, writer: &mut Writer, head: &StoredHead) -> io::Result<()> {
+        // Another program may have put a file with more records per byte in place of this one. The
+        // checks can fetch the displaced certificates only if there is a record for each.
+        let indexes =
+            writer.sparse_count.saturating_sub(SEARCHED_RECORD_COUNT)..writer.sparse_count;
+        if let Some(Ok((index, stored))) = self.sparse_file.iter_valid(indexes).next_back() {
+            let uncovered_bytes = writer.sparse_end_offset.saturating_sub(stored.end_offset);
+            self.append_placeholders(writer, index + 1 + uncovered_bytes / self.interval_bytes)?;
+        }
         self.sparse_file.0.write_head(writer.sparse_count, head)?;
         writer.sparse_count += 1;
         writer.sparse_end_offset = head.end_offset;

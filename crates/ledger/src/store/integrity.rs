@@ -131,7 +131,12 @@ impl Shared {
         self.check_usable()?;
         self.release_certificates()?;
         let table_header = || self.state.read().active.records.parent;
+        let displaced_path = self.certificates.unpin_displaced_head()?;
+        if displaced_path.is_some() {
+            self.sync_head()?;
+        }
         let restored_paths = [
+            displaced_path,
             self.restore_format_file()?,
             self.restore_manifest()?,
             self.restore_checkpoint_file()?,
