@@ -67,16 +67,20 @@ impl Shared {
         result
     }
 
-    /// Requests a full check if the metadata of a table, a run or the certificates shows a change by another program.
+    /// Requests a full check if the metadata of a table, a run, the certificates or the directory of the
+    /// segments shows a change by another program.
     pub fn watch_index_files(&self) -> io::Result<()> {
         let mut has_changed = self.tables.take_foreign_change()?;
         has_changed |= self.certificates.get_file().take_foreign_change()?;
+        has_changed |= self.segment_writer.has_new_stray_segment()?;
         let runs = self.state.read().runs.clone();
         for run in runs.iter() {
             has_changed |= run.take_change()? && self.is_run_current(run);
         }
         if has_changed {
-            tracing::warn!("another program changed an index file or the certificates");
+            tracing::warn!(
+                "another program changed an index file or the certificates, or added a segment"
+            );
             self.integrity.request_full_check();
         }
         Ok(())

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::fingerprints::{Fingerprint, SegmentFingerprints};
 use super::segments::Segments;
+use crate::file_system::read_metadata;
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
 /// Appends to the stream on one thread, and syncs it on another.
@@ -23,6 +24,8 @@ pub struct SegmentWriter {
     written: Mutex<Written>,
     /// The end of the retained bytes (`retained.rs`), which are overwritten but never cut.
     retained_end: AtomicU64,
+    /// That of the directory when [`SegmentWriter::has_new_stray_segment`] last listed it.
+    directory_fingerprint: Mutex<Fingerprint>,
 }
 
 #[derive(Debug)]
@@ -34,7 +37,14 @@ struct Written {
 impl SegmentWriter {
     pub fn new(segments: Segments, disk: Disk, fingerprints: SegmentFingerprints) -> Self {
         let written = Mutex::new(Written { fingerprints, end_offset: 0 });
-        Self { segments, disk, unsynced: Mutex::default(), written, retained_end: 0.into() }
+        Self {
+            segments,
+            disk,
+            unsynced: Mutex::default(),
+            written,
+            retained_end: 0.into(),
+            directory_fingerprint: Mutex::default(),
+        }
     }
 
     /// Appends `parts` to the stream, which has `offset` bytes.
@@ -143,19 +153,37 @@ impl SegmentWriter {
         self.written.lock().end_offset.max(self.get_retained_end())
     }
 
-    /// Removes the bytes that follow the stream in its last segment, and returns that segment's path
+    /// Removes the bytes and the segments that follow the stream, and returns the path of a segment
     /// if there were any.
     pub fn remove_excess(&self) -> io::Result<Option<PathBuf>> {
-        let written = self.written.lock();
-        let (index, length) =
-            self.segments.split_offset(written.end_offset.max(self.get_retained_end()));
-        let path = self.segments.get_path(index);
-        if Fingerprint::read(&path)?.length <= length {
-            return Ok(None);
+        let mut excess_path = None;
+        for index in self.segments.list_indexes()? {
+            let written = self.written.lock();
+            let (last_index, length) =
+                self.segments.split_offset(written.end_offset.max(self.get_retained_end()));
+            let path = self.segments.get_path(index);
+            if index > last_index {
+                self.segments.keep_suffix(&self.disk, index, 0);
+                self.disk.remove_file(&path)?;
+            } else if index == last_index && Fingerprint::read(&path)?.length > length {
+                self.segments.keep_suffix(&self.disk, index, length);
+                self.segments.open_private_file(&self.disk, index)?.set_length(length)?;
+            } else {
+                continue;
+            }
+            excess_path = Some(path);
         }
-        self.segments.keep_suffix(&self.disk, index, length);
-        self.segments.open_private_file(&self.disk, index)?.set_length(length)?;
-        Ok(Some(path))
+        Ok(excess_path)
+    }
+
+    /// Returns whether the directory has changed since the last call, and has a segment beyond the stream.
+    pub fn has_new_stray_segment(&self) -> io::Result<bool> {
+        // The last component follows a linked directory.
+        let current = Fingerprint::new(&read_metadata(&self.segments.directory.join("."))?);
+        let is_changed =
+            std::mem::replace(&mut *self.directory_fingerprint.lock(), current) != current;
+        // The known end is read last, so it covers the appends during the listing.
+        Ok(is_changed && self.segments.find_stored_end()? > self.get_known_end())
     }
 
     /// Returns whether the metadata of segment `index` shows a change by another program.
