@@ -5,21 +5,27 @@
 **Symptom.** The manifest of a backup named `../../data-0/validator.key` as the file of a tail. The next `backup` copied the key to
 `discarded/`, overwrote it, and exited with 0.
 
-**Cause.** A backup's MACs have the public key, so anybody can write its manifest, and the stored path was joined unchecked. The same trust had three more forms:
+**Cause.** A backup's MACs have the public key, so anybody can write its manifest, and the stored path was joined unchecked. The same trust had more forms:
 
 - `ledger/` or a subdirectory of a backup could be a link, which redirected every write.
 - `backup` copied whatever `config.toml` linked to, also the key.
 - A link in place of `backup-version` put the key into the error message.
+- A forged checkpoint made `backup` panic, or write at any offset of `certificates`.
+- A start followed a link that `restore-moving` named, and blocked on a FIFO in place of a setting or a key.
 
 **Fix.** The decoder of a tail accepts only `certificates`, a segment or a table, whatever its MAC. The backup's `Disk` opens each directory
 from its parent's descriptor with `O_NOFOLLOW` ([L4](bug-l4-write-goes-to-substitute-directory.md)). The small files of a backup must be regular.
 A linked `config.toml` or `genesis.json` of the source is copied only if it parses.
 
-**Tests.** `end_to_end/untrusted_paths.rs`, and `link_that_appears_below_a_directory_without_links_is_not_followed` for a link that appears after the check.
+The checkpoint and the indexes of a backup now have a key that derives from `validator.key`, or a random one if that is unreadable. Its manifest is
+only a hint, for the writer as for every reader.
 
-**Cost.** A backup whose directories are symbolic links is refused. Mount points work.
+**Tests.** `untrusted_paths.rs`, the sweeps `edited_small_files.rs` and `edited_fields.rs`, and `link_that_appears_below_a_directory_without_links_is_not_followed` for a link that appears after the check.
 
-**Rejected.** A secret key for the backup's MACs: the user of `backup` may have no access to the key, and each run would then rebuild the indexes.
+**Cost.** A backup whose directories are symbolic links is refused. Mount points work. An extension first reads the whole backup to rebuild its
+indexes, without the limit of `--max-mb-s`: once after the upgrade, a key rotation or a change of the source, and each time without access to the key.
+
+**Rejected.** Keeping the public key and validating the checkpoint: every index within the registry would need a check, now and in each release.
 A test for `..` misses absolute paths and links. `DirectoryKind::has_file_name` accepts `blocks./../x.damaged`.
 
 **Limit.** Reads still go by path, because the checks must see what a restart would. A link that appears during a run can thus expose only a file

@@ -19,7 +19,7 @@ const SECRET_DOMAIN: &[u8] = b"kiravale/trade-index-secret/v1";
 pub struct StorageKey(Digest);
 
 impl StorageKey {
-    /// A key that everybody knows, for files that no validator trusts, such as a backup's indexes.
+    /// A key that everybody knows, and whose MACs are therefore only checksums.
     pub const PUBLIC: Self = Self(Digest::ZERO);
 
     /// Derives a storage key from the `key` of a validator or replica.

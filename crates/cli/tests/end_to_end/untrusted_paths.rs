@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{PermissionsExt, lchown, symlink};
 
 use anyhow::Result;
-use kiravale_ledger::{MAC_BYTES, StorageKey};
+use kiravale_ledger::{MAC_BYTES, StorageKey, is_ledger_of_key};
 use kiravale_types::encoding::encode;
 
 use crate::backup::read_files;
@@ -67,6 +67,24 @@ fn backup_ignores_a_tail_that_names_no_ledger_file() -> Result<()> {
             workspace.run_command(VERIFY);
         }
     }
+    Ok(())
+}
+
+#[test]
+fn indexes_of_a_backup_never_have_the_public_key() -> Result<()> {
+    let workspace = create_workspace();
+    let mut formats = Vec::new();
+    for has_key in [true, true, false, false] {
+        if !has_key {
+            _ = fs::remove_file(workspace.get_path(KEY_PATH));
+        }
+        workspace.run_command(BACKUP);
+        workspace.run_command(VERIFY);
+        assert!(!is_ledger_of_key(&workspace.get_path("backup/ledger"), &StorageKey::PUBLIC)?);
+        formats.push(fs::read(workspace.get_path("backup/ledger/format"))?);
+    }
+    // That file identifies the key, whose change causes a rebuild.
+    assert!(formats[0] == formats[1] && formats[2] != formats[3]);
     Ok(())
 }
 

@@ -28,7 +28,7 @@ use super::shared::{Shared, State, read_header};
 use super::verification::{self, VerificationTable};
 use super::workers::Workers;
 use crate::file_system::check_file_readable;
-use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError};
+use crate::{BlockBuilder, FileSystem, Ledger, LedgerOptions, ScanError, StorageKey};
 
 /// A replay writes checkpoints at this many intervals. That is more than a crash leaves, so only a
 /// rebuild writes one above a block that may yet turn out to have no certificate.
@@ -38,7 +38,7 @@ struct Recovery<'a> {
     directory: &'a Path,
     committee: Arc<Committee>,
     options: LedgerOptions,
-    /// That of the last writer. Its statement claims only what is authentic.
+    /// That of the last writer. Except in a copy, its statement claims only what is authentic.
     manifest: Manifest,
     verifications: verification::Content,
 }
@@ -55,8 +55,13 @@ pub fn recover_ledger(
     let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
     let is_outdated = layout::has_outdated_indexes(directory, &options.key)?;
     let is_converted = is_outdated || has_earlier_format(directory)?;
-    let mut manifest = Manifest::read_file(directory, &committee, Some(&options.key))?;
-    manifest.remove_unauthentic_claims(&committee, options.segment_bytes);
+    // The manifest of a copy is only a hint, so it needs no secret: each reader verifies all blocks.
+    let key = if options.is_copy { &StorageKey::PUBLIC } else { &options.key };
+    let mut manifest = Manifest::read_file(directory, &committee, Some(key))?;
+    let is_manifest_used = manifest.is_authentic || options.is_copy && manifest.statement.is_some();
+    if !is_manifest_used {
+        manifest.remove_claims(&committee, options.segment_bytes);
+    }
     if is_outdated {
         tracing::info!("rebuilding the indexes, which have an older format or another key");
         manifest.remove_table_tails();
@@ -64,7 +69,7 @@ pub fn recover_ledger(
     let mut restored_paths = Vec::new();
     if is_converted {
         manifest.write_file(directory, &options)?;
-    } else if has_segments && !manifest.is_authentic {
+    } else if has_segments && !is_manifest_used {
         restored_paths.push(directory.join(layout::MANIFEST_FILE));
         options.damage_log.record_file(&restored_paths[0]);
     }

@@ -2,7 +2,7 @@
 //!
 //! A backup is a ledger of its own, with the genesis and the configuration. It holds neither the
 //! key nor the vote log: an old vote log looks valid, and would let its validator vote twice. A
-//! restore takes only its certified blocks, so its indexes need no secret key.
+//! restore takes only its certified blocks. Its indexes serve only the next extension.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -30,7 +30,8 @@ use crate::storage::key_replacement::{load_key_succession, store_key_succession}
 use crate::storage::state_replacement::{check_restore_complete, replace_state};
 use crate::storage::storage_secret::{SecretFile, WrappingKeys};
 use crate::storage::volumes::{
-    create_private_directory, deny_access_to_others, is_unused_directory, parse_regular_file,
+    check_operator_files, create_private_directory, deny_access_to_others, is_unused_directory,
+    parse_regular_file,
 };
 use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
@@ -124,7 +125,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     let is_usable = StoredLedger::open(&ledger_path, first_set, false)
         .is_ok_and(|backup| backup.check_end(&TornWrites::default()).is_ok());
     // Opening the ledger refuses the backup of another one, before any file is replaced.
-    let mut ledger = open_ledger(backup_path, &genesis, StorageKey::PUBLIC, disk.clone())?;
+    let mut ledger =
+        open_ledger(backup_path, &genesis, derive_backup_key(data_path, &genesis), disk.clone())?;
     let verified_bytes =
         if is_unchanged && !verifies_all { ledger.get_reader().get_byte_count() } else { 0 };
     // A failed extension leaves the backup usable, also if it has converted an earlier format.
@@ -207,6 +209,16 @@ fn bind_backup_directory(backup_path: &Path) -> Result<Disk> {
         }
     }
     Ok(disk)
+}
+
+/// Returns the key of a backup's checkpoint and indexes, which whoever can write to its volume must
+/// not know. Without access to the validator's key it is random, so that each run rebuilds them.
+fn derive_backup_key(data_path: &Path, genesis: &Genesis) -> StorageKey {
+    match read_key_file(&data_path.join(DataDirectory::KEY_FILE)) {
+        Ok(key) => StorageKey::new(&key, &genesis.compute_ledger_id())
+            .derive_key("kiravale/backup/v1", &()),
+        Err(_) => StorageKey::generate(),
+    }
 }
 
 /// Copies the file `name`. The target of a symbolic link may be a key, so `parse` must accept that.
@@ -428,6 +440,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
     if path.join(BACKUP_VERSION_FILE).exists() {
         bind_backup_directory(path)?;
     }
+    check_operator_files(path)?;
     let candidates = [path.join(DataDirectory::LEDGER_DIRECTORY), path.to_owned()];
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
     let ledger_path =
@@ -447,6 +460,7 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
 }
 
 fn read_genesis(path: &Path) -> Result<Genesis> {
+    check_operator_files(path)?;
     let version_path = path.join(DataDirectory::VERSION_FILE);
     ensure!(version_path.try_exists()?, "{path:?} is not a data directory: it has no version file");
     parse_regular_file(&version_path, check_layout_version)?;

@@ -3,7 +3,7 @@
 
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -61,6 +61,22 @@ pub(crate) fn measure_disk_spaces(data_path: &Path) -> io::Result<Vec<DiskSpace>
         })
     };
     list_state_directories(data_path).into_iter().map(measure_space).collect()
+}
+
+/// Fails if reading a file that the operator provides in `data_path` would block. Each may be a link.
+pub(crate) fn check_operator_files(data_path: &Path) -> anyhow::Result<()> {
+    for name in [
+        DataDirectory::VERSION_FILE,
+        DataDirectory::CONFIG_FILE,
+        DataDirectory::GENESIS_FILE,
+        DataDirectory::KEY_FILE,
+        DataDirectory::NEXT_KEY_FILE,
+    ] {
+        let path = data_path.join(name);
+        let is_fifo = path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo());
+        anyhow::ensure!(!is_fifo, "{path:?} is a FIFO, expected a regular file");
+    }
+    Ok(())
 }
 
 /// Parses the text of `path`, unless that is a symbolic link or another irregular file.
@@ -142,6 +158,11 @@ pub(crate) fn move_files(
             continue;
         }
         let move_file = |directory: &Path| {
+            // A link with the name of a destination would lead out of the data directory.
+            let mut ancestors = directory.ancestors().take_while(|it| !source.starts_with(it));
+            if let Some(link) = ancestors.find(|it| it.is_symlink()) {
+                return Err(io::Error::other(format!("{link:?} is a symbolic link")));
+            }
             fs::create_dir_all(directory).and_then(|()| fs::rename(&path, directory.join(name)))
         };
         match move_file(&destination) {

@@ -107,11 +107,9 @@ impl Manifest {
     }
 
     /// Reduces a statement that is not authentic to its certificate, which needs no MAC.
-    pub fn remove_unauthentic_claims(&mut self, committee: &Committee, segment_bytes: u64) {
-        if !self.is_authentic {
-            let head = self.statement.take().and_then(|statement| statement.head);
-            self.statement = Some(Statement { head, ..Statement::new(committee, segment_bytes) });
-        }
+    pub fn remove_claims(&mut self, committee: &Committee, segment_bytes: u64) {
+        let head = self.statement.take().and_then(|statement| statement.head);
+        self.statement = Some(Statement { head, ..Statement::new(committee, segment_bytes) });
     }
 
     /// Nothing follows the end of a closed ledger. If the stream has more, at `stored_bytes`, the

@@ -23,7 +23,7 @@ use crate::{AppendFile, LedgerOptions};
 /// The synced bytes of a file's last sector.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Tail {
-    /// Relative to the ledger directory. Anybody can compute the MAC of a backup, so decoding
+    /// Relative to the ledger directory. No MAC is required of a backup, so decoding
     /// accepts only the names of the files that grow.
     #[borsh(deserialize_with = "deserialize_path")]
     pub path: String,
