@@ -5,6 +5,7 @@ mod catch_up;
 mod certificate_gaps;
 mod certificate_records;
 mod damage_findings;
+mod edited_fields;
 mod edited_files;
 mod file_editor;
 mod file_faults;
