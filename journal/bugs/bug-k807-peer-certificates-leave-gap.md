@@ -9,7 +9,7 @@
 **Fix.** Each append first compares the last certificate in the file with the one that the writer stored last, and adds a placeholder for each interval
 between them. The checks fetch those. On an idle ledger, a check that finds an earlier certificate in the last record reports the file, and stores the head again.
 
-**Test.** `open_ledger_fetches_the_certificates_that_a_peers_denser_file_displaces`, with and without commits before the check.
+**Test.** `ledger_fetches_the_certificates_that_a_peers_denser_file_displaces`, with and without a restart and commits before the check.
 
 **Cost.** One cached read of a record per stored certificate, so per MiB of blocks.
 

@@ -163,8 +163,7 @@ impl SegmentWriter {
                 self.segments.split_offset(written.end_offset.max(self.get_retained_end()));
             let path = self.segments.get_path(index);
             if index > last_index {
-                self.segments.keep_suffix(&self.disk, index, 0);
-                self.disk.remove_file(&path)?;
+                self.segments.discard_file(&self.disk, index)?;
             } else if index == last_index && Fingerprint::read(&path)?.length > length {
                 self.segments.keep_suffix(&self.disk, index, length);
                 self.segments.open_private_file(&self.disk, index)?.set_length(length)?;

@@ -226,6 +226,14 @@ impl Segments {
         }
     }
 
+    /// Renames segment `index`, within its directory if `discarded/` cannot take it. That loses no byte,
+    /// even of a file that another program is still writing.
+    pub fn discard_file(&self, disk: &Disk, index: u64) -> io::Result<()> {
+        let path = self.get_path(index);
+        (self.discarded.move_file(disk, &path))
+            .or_else(|_| disk.rename_file(&path, &path.with_added_extension("damaged")))
+    }
+
     pub fn split_offset(&self, offset: u64) -> (u64, u64) {
         (offset / self.segment_bytes, offset % self.segment_bytes)
     }

@@ -416,6 +416,11 @@ fn open_ledger_removes_a_stray_segment() {
         checker.check_changes().unwrap();
         assert!(reader.is_full_check_due());
         assert_eq!(checker.check_ledger(None).unwrap(), None);
+        let names = list_files(&directory.join("discarded"));
+        assert_eq!(
+            fs::read(directory.join("discarded").join(&names[0])).unwrap(),
+            content.as_bytes()
+        );
         assert!(!path.exists() && reader.get_damage_log().take_record().is_some());
         assert_eq!(open_source(directory).get_end(), LedgerEnd::Running);
         reader.check_ledger().unwrap();
@@ -423,9 +428,9 @@ fn open_ledger_removes_a_stray_segment() {
 }
 
 #[test]
-fn open_ledger_fetches_the_certificates_that_a_peers_denser_file_displaces() {
+fn ledger_fetches_the_certificates_that_a_peers_denser_file_displaces() {
     let options = build_idle_options(build_options());
-    for later_block_count in [0, 10] {
+    for (later_block_count, is_reopened) in iproduct!([0, 10], [false, true]) {
         let (mut peer, mut test) = (
             TestLedger::with_options(0, options.clone()),
             TestLedger::with_options(100, options.clone()),
@@ -437,6 +442,14 @@ fn open_ledger_fetches_the_certificates_that_a_peers_denser_file_displaces() {
         test.ledger.get_syncer().sync().unwrap();
         let [peer_path, path] = [&peer, &test].map(|it| it.directory.path().join("certificates"));
         fs::copy(peer_path, path).unwrap();
+        if is_reopened {
+            let (directory, blocks) = test.close_ledger();
+            test = TestLedger {
+                ledger: open_ledger(directory.path(), options.clone()),
+                directory,
+                blocks,
+            };
+        }
         [&mut peer, &mut test].into_iter().for_each(|it| it.commit_blocks(later_block_count));
         repair_ledger(&test.ledger, &peer);
         assert_scan_is_complete(test.directory.path());
