@@ -10,6 +10,7 @@ mod devnet;
 mod edited_files;
 #[cfg(feature = "fault-injection")]
 mod edited_history;
+mod edited_small_files;
 mod evidence;
 #[cfg(feature = "fault-injection")]
 mod injected_faults;

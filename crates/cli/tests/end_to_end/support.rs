@@ -175,6 +175,10 @@ impl BackgroundCommand {
         fs::read_to_string(&self.output_path).unwrap()
     }
 
+    pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().unwrap()
+    }
+
     #[track_caller]
     pub fn wait_for_output(&mut self, expected: &str) {
         wait_until(&format!("the output contains {expected:?}"), || {

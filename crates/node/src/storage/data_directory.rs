@@ -21,7 +21,7 @@ use crate::storage::log_recovery::{UPGRADE_FILE, create_log};
 use crate::storage::state_replacement::complete_replacement;
 use crate::storage::storage_secret::{SecretFile, WrappingKeys};
 use crate::storage::volumes::{
-    create_private_directory, deny_access_to_others, is_unused_directory,
+    check_operator_files, create_private_directory, deny_access_to_others, is_unused_directory,
 };
 
 pub(crate) const LAYOUT_VERSION: &str = "1";
@@ -227,6 +227,7 @@ impl DataDirectory {
             path.display(),
             Self::VERSION_FILE
         );
+        check_operator_files(path)?;
         parse_text_file(&version_path, check_layout_version)?;
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
@@ -356,7 +357,9 @@ pub(crate) fn check_layout_version(text: &str) -> Result<()> {
     let version = text.trim_start_matches('\u{feff}').trim();
     ensure!(
         version == LAYOUT_VERSION,
-        "unsupported layout version {version:?}, expected {LAYOUT_VERSION}"
+        "unsupported layout version {:?}, expected {LAYOUT_VERSION}",
+        // The file may be a link to a key.
+        format!("{version:.16}")
     );
     Ok(())
 }

@@ -1,0 +1,146 @@
+//! Every file outside `ledger/` that a start, `backup` or `restore` reads, with each JSON field edited
+//! and replaced by other kinds of file. The tests of `kiravale-ledger` edit the fields of the ledger.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use kiravale_cluster::ModeKind;
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use serde_json::{Value, json};
+
+use crate::backup::read_files;
+use crate::loaded_cluster::LoadedCluster;
+use crate::support::{Workspace, wait_until};
+
+const SECRET: &str = "-----BEGIN PRIVATE KEY-----\nthe-secret-line\n";
+const BACKUP: &str = "backup --accept-prefix --data-directory data --output backup";
+const RESTORE: &str = "restore --accept-prefix --backup backup --data-directory new --key key";
+const START: &str = "run --exit-on-stdin-close --data-directory data";
+/// The files that only some data directories have.
+const OPTIONAL_FILES: [&str; 7] = [
+    "damage.json",
+    "key-succession",
+    "next-validator.key",
+    "restore-installing",
+    "restore-moving",
+    "staged-binary",
+    "storage-secret",
+];
+
+#[derive(Debug, Clone)]
+enum Edit {
+    Link(&'static str),
+    Fifo,
+    Content(Vec<u8>),
+}
+
+/// Returns `value` with one leaf replaced, for each leaf of each first array item.
+fn edit_leaves(value: &Value) -> Vec<Value> {
+    let edit_child = |pointer: String| {
+        edit_leaves(value.pointer(&pointer).unwrap()).into_iter().map(move |child| {
+            let mut edited = value.clone();
+            *edited.pointer_mut(&pointer).unwrap() = child;
+            edited
+        })
+    };
+    match value {
+        Value::Object(map) => map.keys().flat_map(|key| edit_child(format!("/{key}"))).collect(),
+        Value::Array(items) if !items.is_empty() => edit_child("/0".to_owned()).collect(),
+        Value::String(_) => vec![json!("../outside/file")],
+        _ => vec![json!(u64::MAX)],
+    }
+}
+
+fn list_edits(path: &Path) -> Vec<Edit> {
+    let mut edits = vec![Edit::Link("outside/file"), Edit::Link("outside"), Edit::Fifo];
+    let texts = ["../outside/file", "replaced-link"];
+    edits.extend(texts.map(|text| Edit::Content(text.into())));
+    let value = serde_json::from_slice::<Value>(&fs::read(path).unwrap_or_default());
+    // The hash of the genesis file covers its fields.
+    if let Some(value) = value.ok().filter(|_| !path.ends_with("genesis.json")) {
+        edits.extend(edit_leaves(&value).iter().map(|it| Edit::Content(it.to_string().into())));
+    }
+    edits
+}
+
+fn list_names(workspace: &Workspace, directory: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(workspace.get_path(directory)).unwrap().map(Result::unwrap);
+    let entries = entries
+        .filter(|it| it.path().is_file() && it.path().extension() != Some("synced".as_ref()));
+    entries.map(|entry| Path::new(directory).join(entry.file_name())).collect()
+}
+
+/// Runs each of `commands` on a copy of `original` in which `edit` has changed the file `name`.
+/// Returns whether all have succeeded.
+fn check_edit(original: &Workspace, name: &Path, edit: &Edit, commands: &[&str]) -> Result<bool> {
+    println!("{name:?}: {edit:?}");
+    let workspace = Workspace::new_in_memory(1 << 30);
+    let (root, sources) =
+        (workspace.get_path(""), ["data", "backup", "key"].map(|it| original.get_path(it)));
+    assert!(Command::new("cp").arg("-a").args(sources).arg(&root).status()?.success());
+    fs::create_dir(root.join("outside"))?;
+    workspace.write_file("outside/file", SECRET);
+    // They make a marker of an interrupted restore effective.
+    fs::create_dir(root.join("data/ledger/segments/restoring-segments"))?;
+    symlink(root.join("outside"), root.join("data/replaced-link"))?;
+    let (path, files) = (root.join(name), read_files(&root.join("outside")));
+    _ = fs::remove_file(&path);
+    match edit {
+        Edit::Link(target) => symlink(root.join(target), path)?,
+        Edit::Fifo => mknodat(CWD, path, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0)?,
+        Edit::Content(content) => fs::write(path, content)?,
+    }
+    let mut is_accepted = true;
+    for arguments in commands {
+        let mut command = workspace.start_command(arguments);
+        wait_until(&format!("`{arguments}` starts a validator or exits"), || {
+            command.get_exit_status().is_some()
+                || command.read_output().contains("validator started")
+        });
+        let (output, code) = (command.read_output(), command.get_exit_status().map(|it| it.code()));
+        assert!(matches!(code, None | Some(Some(0 | 1))), "`{arguments}` exited with {code:?}");
+        is_accepted &= code != Some(Some(1));
+        assert!(
+            !output.contains("panicked") && !output.contains("the-secret-line"),
+            "`{arguments}`"
+        );
+    }
+    assert_eq!(read_files(&root.join("outside")), files);
+    for path in list_names(&workspace, "backup").iter().map(|name| root.join(name)) {
+        assert!(path.is_symlink() || fs::read(&path)? != SECRET.as_bytes(), "{path:?} is a copy");
+    }
+    Ok(is_accepted)
+}
+
+#[tokio::test]
+async fn no_edit_of_a_small_file_reaches_another_file_or_blocks_a_command() -> Result<()> {
+    // The stopped cluster keeps its addresses reserved.
+    let cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    cluster.processes.stop_all().await?;
+    let original = &cluster.workspace;
+    fs::rename(original.get_path("cluster/validator-3"), original.get_path("data"))?;
+    fs::copy(original.get_path("data/validator.key"), original.get_path("key"))?;
+    original.run_command(BACKUP);
+    let mut data_names =
+        [list_names(original, "data"), list_names(original, "data/vote-log")].concat();
+    data_names.extend(OPTIONAL_FILES.map(|name| Path::new("data").join(name)));
+    // That file controls the injection of faults.
+    data_names.retain(|name| !name.ends_with("faults.json"));
+    let mut backup_names = list_names(original, "backup");
+    backup_names.extend(
+        ["key-succession", "validator.key", "version"].map(|it| Path::new("backup").join(it)),
+    );
+    for (names, commands) in [(data_names, [BACKUP, START]), (backup_names, [RESTORE, BACKUP])] {
+        let mut results = Vec::new();
+        for name in names {
+            for edit in list_edits(&original.get_path("").join(&name)) {
+                results.push(check_edit(original, &name, &edit, &commands)?);
+            }
+        }
+        assert!(results.contains(&true) && results.contains(&false), "{commands:?}: {results:?}");
+    }
+    Ok(())
+}
