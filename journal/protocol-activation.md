@@ -19,3 +19,13 @@ with two that lie about their staging and vanish, two that miss the seal, and a 
 
 **For the next protocol.** Its binary must not migrate files before the ledger has activated it, if an operator starts it early. A ledger that it founds must start
 with its protocol, and not with `INITIAL_PROTOCOL`. It must keep `upgrade protocol`, `upgrade prepare`, the arguments of `run`, and the frozen frames.
+
+## Protocol 5
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a new ledger start with protocol 5? | `inputs_digest` covers the block's protocol, and the first block sets the ledger's | Version 2 of the genesis file, which every client of 0.4.0 refuses |
+| What does 0.5.0 do on a ledger of protocol 4? | It builds that protocol's blocks, byte for byte, and links only to 0.5.0 | Refusing to start: 0.1.0 to 0.3.0 would need two upgrades, and their vote logs would have to pass through 0.4.0 |
+| How does such a cluster activate 5? | The running binary counts as staged | Activating at the start, for which no certificate exists |
+
+A client that replays only entries takes a new ledger for one of protocol 4. It reads neither the protocol nor the quotas from that registry.

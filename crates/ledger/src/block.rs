@@ -3,7 +3,9 @@
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::merkle::Frontier;
 use kiravale_types::stream::{StreamId, StreamState};
-use kiravale_types::{Block, Digest, Entry, Header, Height, Position, Request, Timestamp};
+use kiravale_types::{
+    Block, Digest, Entry, Header, Height, Position, Request, Timestamp, TradeIdError,
+};
 
 /// A block with the entries that it expands to (R1).
 #[derive(Debug, Clone)]
@@ -38,6 +40,8 @@ pub enum SkipReason {
     Unauthorized,
     /// Its `expires_at` is before the block's timestamp.
     Expired,
+    /// Its trade id breaks the rule for a new record (G8).
+    TradeId(TradeIdError),
     /// No entry satisfies its `after`.
     AfterMissing,
     /// It is a governance entry that is not valid at this position.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::governance::{GovernanceEntry, RegistryIndex};
+use crate::governance::{GovernanceEntry, RegistryIndex, RuleVersion};
 use crate::{ChainState, EntryKind, Registry, Request, Timestamp};
 
 const DAY_MS: u128 = 24 * 3600 * 1000;
@@ -94,11 +94,13 @@ impl QuotaSettings {
         *self.members.get(name).unwrap_or(&self.default)
     }
 
-    /// A member whose quota is set to the default follows later changes of that.
-    pub(crate) fn set_quota(&mut self, member: Option<String>, quota: Quota) {
+    /// Under protocol 4, a member whose quota is set to the default follows later changes of that.
+    pub(crate) fn set_quota(&mut self, member: Option<String>, quota: Quota, rules: RuleVersion) {
         match member {
             None => self.default = quota,
-            Some(name) if quota == self.default => _ = self.members.remove(&name),
+            Some(name) if quota == self.default && rules < RuleVersion::Current => {
+                _ = self.members.remove(&name)
+            }
             Some(name) => _ = self.members.insert(name, quota),
         }
     }

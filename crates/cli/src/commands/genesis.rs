@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use kiravale_types::governance::{AMBIGUOUS_NAME_RULE, list_ambiguous_names};
 use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Genesis, Member};
@@ -60,5 +61,8 @@ fn assemble_genesis(arguments: &Arguments, mut parties: Descriptor) -> Result<Ge
         auditors: parties.auditors,
     };
     genesis.validate()?;
+    // An existing ledger can have such names, so `validate` accepts them.
+    let names = list_ambiguous_names(genesis.members.iter().map(|member| member.name.as_str()));
+    ensure!(names.is_empty(), "the member names {names:?} are ambiguous: {AMBIGUOUS_NAME_RULE}");
     Ok(genesis)
 }

@@ -53,6 +53,8 @@ fn genesis_names_the_file_and_the_cause_of_each_mistake() {
         ("clients =", "client =", "unknown field `client`"),
         ("Bank 1", "", "is not 1 to 128 bytes"),
         ("Bank 1", "Bank 0", "two members or two auditors have the name \"Bank 0\""),
+        ("Bank 1", "Bank 0/UK", "the member names [\"Bank 0/UK\"] are ambiguous"),
+        ("Bank 1", "Nobody", "the member names [\"Nobody\"] are ambiguous"),
         (&first_address, "localhost", "peer_address of member \"Bank 0\""),
         (&first_address, "https://localhost:7000", "expected HOST:PORT"),
         (&first_address, &second_address, "is used twice"),

@@ -1,11 +1,13 @@
 //! The choice of one block's governance entries, and the roles that they change within it (R1).
 
+use std::io;
 use std::sync::Arc;
 
 use ahash::AHashMap;
 use bytes::Bytes;
 use kiravale_types::governance::{EntryLocation, GovernanceError, RegistryIndex, RuleVersion};
 use kiravale_types::quota::{BucketId, QuotaMeter};
+use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{Position, PublicKey, Registry, Request, Role};
 
 use crate::SkipReason;
@@ -110,22 +112,38 @@ impl<'a> GovernanceFilter<'a> {
         Signer { member: signer.member.filter(|_| self.rules != RuleVersion::First), ..signer }
     }
 
-    /// Applies `entry`, a governance entry that no other rule of R1 skips, at `position`.
-    pub fn admit_entry(&mut self, entry: &Request, position: Position) -> Result<(), SkipReason> {
+    /// Applies `entry`, a governance entry that no other rule of R1 skips, at `position`. `find_stream`
+    /// returns the state of a stream there.
+    pub fn admit_entry(
+        &mut self,
+        entry: &Request,
+        position: Position,
+        find_stream: impl FnOnce(&StreamId) -> io::Result<Option<StreamState>>,
+    ) -> io::Result<Result<(), SkipReason>> {
         if let Some(&error) = self.refused.get(entry.as_bytes()) {
-            return Err(SkipReason::Governance(error));
+            return Ok(Err(SkipReason::Governance(error)));
         }
         let count = self.evaluation_counts.entry(entry.get_client()).or_default();
         if *count == MAX_EVALUATION_COUNT {
-            return Err(SkipReason::GovernanceLimit);
+            return Ok(Err(SkipReason::GovernanceLimit));
         }
         *count += 1;
         self.location.position = position;
-        let result = self.registry.check_versioned_rules(entry, &self.location, self.rules);
+        let mut result = self.registry.check_versioned_rules(entry, &self.location, self.rules);
+        // The registry keeps one grant per stream, so one without an effect must not replace another.
+        if self.rules >= RuleVersion::Current
+            && let Some((id, grant)) = self.registry.find_executed_grant(entry, &self.location)
+        {
+            result = match find_stream(&id)? {
+                None => Err(GovernanceError::AbsentStream),
+                Some(state) if grant.matches_state(&state) => result,
+                Some(_) => Err(GovernanceError::StaleReassignment),
+            };
+        }
         let registry = Arc::make_mut(&mut self.registry);
-        result.and_then(|()| registry.apply_entry(entry, &self.location)).map_err(|error| {
+        Ok(result.and_then(|()| registry.apply_entry(entry, &self.location)).map_err(|error| {
             self.refused.insert(entry.as_bytes().clone(), error);
             SkipReason::Governance(error)
-        })
+        }))
     }
 }

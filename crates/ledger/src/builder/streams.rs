@@ -76,7 +76,7 @@ impl<'a> StreamEvaluator<'a> {
         Ok(request.with_outcome(&StreamOutcome::Applied(AppliedUpdates { writer, updates })))
     }
 
-    fn find_state(
+    pub fn find_state(
         &self,
         id: &StreamId,
         index: &impl RequestIndex,

@@ -3,10 +3,22 @@
 use std::sync::Arc;
 
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex};
-use kiravale_types::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
-use kiravale_types::{BlockDraft, Request};
+use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::{
+    GovernanceAction, GovernanceEntry, INITIAL_PROTOCOL, PROTOCOL_VERSION, Proposal, ValidatorKeys,
+};
+use kiravale_types::quota::Quota;
+use kiravale_types::stream::{StreamGrant, StreamKey, StreamUpdate, WriterSet, Writers};
+use kiravale_types::{
+    Addresses, BlockDraft, Digest, MemberId, Position, Request, RequestContent, SecretKey,
+    StreamVersion,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
-use crate::support::{CONSORTIUM, build_draft, force_protocol, sign_record};
+use crate::support::{CLIENT_COUNT, CONSORTIUM, build_draft, force_protocol, sign_record};
+
+const PROTOCOLS: [u16; 2] = [INITIAL_PROTOCOL, PROTOCOL_VERSION];
 
 /// One validator builds each block, and another imports it.
 struct Chain {
@@ -39,11 +51,69 @@ impl Chain {
         assert_eq!(*self.importer.get_chain_state(), state);
         block
     }
+
+    fn get_height(&self) -> u128 {
+        self.builder.get_chain_state().header.height.0.into()
+    }
+
+    fn sign_entry(&self, member: usize, entry: &GovernanceEntry) -> Request {
+        let key = &CONSORTIUM.governance_keys[member];
+        CONSORTIUM.sign_governance_entry(key, self.get_height(), entry)
+    }
+
+    /// Returns the id of a proposal of `action` that lacks one approval, unless it is refused.
+    fn open_proposal(&mut self, action: GovernanceAction) -> Option<Digest> {
+        let position = Position(self.builder.get_chain_state().header.entry_count);
+        let id = Proposal::compute_id(position, &action);
+        let proposal = self.sign_entry(0, &GovernanceEntry::Propose(action));
+        let approval = self.sign_entry(1, &GovernanceEntry::Approve(id));
+        self.commit_requests(&[proposal, approval]).skipped.is_empty().then_some(id)
+    }
+
+    /// Returns whether the last approval is recorded.
+    fn complete_proposal(&mut self, id: Digest) -> bool {
+        let approval = self.sign_entry(2, &GovernanceEntry::Approve(id));
+        self.commit_requests(&[approval]).skipped.is_empty()
+    }
+
+    fn pass_action(&mut self, action: GovernanceAction) -> bool {
+        self.open_proposal(action).is_some_and(|id| self.complete_proposal(id))
+    }
+
+    /// Signs an update of the stream `title` that makes `member` its only writer.
+    fn sign_claim(&self, member: usize) -> Request {
+        let writers = Writers::from_names([format!("member-{member}")]);
+        let content = TestConsortium::build_content(self.get_height(), b"claimed");
+        CONSORTIUM.sign_updates(
+            member,
+            &content,
+            &[StreamUpdate::new("title").with_writers(writers)],
+        )
+    }
+
+    /// Returns whether [`Chain::sign_claim`] becomes a record.
+    fn claim_title(&mut self, member: usize) -> bool {
+        self.commit_requests(&[self.sign_claim(member)]).entries[0].get_rejection().is_none()
+    }
+}
+
+fn build_reassignment(member: usize, expected_version: Option<u64>) -> GovernanceAction {
+    let stream_id = StreamKey::resolve_name("title", &CONSORTIUM.committee).unwrap().get_id();
+    let writers = WriterSet::new_single(MemberId(member as u16));
+    let grant = StreamGrant { expected_version: expected_version.map(StreamVersion), writers };
+    GovernanceAction::ReassignStream { stream_id, grant }
+}
+
+fn build_addition(name: &str, seed: u8) -> GovernanceAction {
+    let [governance_key, validator_key] = [seed, !seed].map(|it| SecretKey::from_seed([it; 32]));
+    let addresses = Addresses { peer_address: "a:1".into(), api_address: "a:2".into() };
+    let keys = ValidatorKeys::derive(&validator_key);
+    GovernanceAction::new_addition(name.into(), &governance_key, keys, addresses)
 }
 
 #[test]
 fn a_ledger_keeps_the_protocol_of_its_first_block() {
-    for protocol in [INITIAL_PROTOCOL, PROTOCOL_VERSION] {
+    for protocol in PROTOCOLS {
         let mut chain = Chain::new(protocol);
         let block = chain.commit_requests(&[sign_record(0, 1)]);
         let expected_digest = block.block.inputs.compute_protocol_digest(protocol);
@@ -51,5 +121,119 @@ fn a_ledger_keeps_the_protocol_of_its_first_block() {
         let state = chain.importer.get_chain_state();
         assert_eq!(state.registry.get_protocol_state().active, protocol);
         assert_eq!(state.get_child_protocol(), protocol);
+    }
+}
+
+#[test]
+fn from_protocol_5_a_stale_approval_is_refused_and_keeps_the_valid_reassignment() {
+    for protocol in PROTOCOLS {
+        let (mut chain, is_earlier) = (Chain::new(protocol), protocol == INITIAL_PROTOCOL);
+        assert!(chain.claim_title(0));
+        let stale_id = chain.open_proposal(build_reassignment(1, Some(1))).unwrap();
+        assert!(chain.claim_title(0));
+        assert!(chain.pass_action(build_reassignment(1, Some(2))));
+        assert_eq!(chain.complete_proposal(stale_id), is_earlier);
+        assert_eq!([0, 1].map(|member| chain.claim_title(member)), [is_earlier, !is_earlier]);
+    }
+}
+
+#[test]
+fn from_protocol_5_the_reassignment_of_an_absent_stream_is_refused() {
+    for protocol in PROTOCOLS {
+        for expected_version in [None, Some(0)] {
+            let is_recorded =
+                Chain::new(protocol).pass_action(build_reassignment(1, expected_version));
+            assert_eq!(is_recorded, protocol == INITIAL_PROTOCOL);
+        }
+    }
+}
+
+#[test]
+fn the_last_approval_sees_the_earlier_updates_of_its_own_block() {
+    let mut chain = Chain::new(PROTOCOL_VERSION);
+    for (expected_version, is_recorded) in [(1, true), (1, false)] {
+        let id = chain.open_proposal(build_reassignment(0, Some(expected_version))).unwrap();
+        let requests = [chain.sign_claim(0), chain.sign_entry(2, &GovernanceEntry::Approve(id))];
+        assert_eq!(chain.commit_requests(&requests).skipped.is_empty(), is_recorded);
+    }
+}
+
+#[test]
+fn each_recorded_reassignment_decides_the_next_writer() {
+    let mut outcome_counts = [0; 2];
+    for seed in 0..8 {
+        let (mut chain, mut random) = (Chain::new(PROTOCOL_VERSION), StdRng::seed_from_u64(seed));
+        let (mut version, mut writer, mut proposals) = (0, None, Vec::new());
+        for _ in 0..30 {
+            let member = random.random_range(0..CLIENT_COUNT);
+            match random.random_range(0..3) {
+                0 => {
+                    let expected_version =
+                        [None, Some(version), Some(version + 1)][random.random_range(0..3)];
+                    let id = chain.open_proposal(build_reassignment(member, expected_version));
+                    proposals.extend(id.map(|id| (id, member, expected_version)));
+                }
+                1 if !proposals.is_empty() => {
+                    let (id, member, expected_version) =
+                        proposals.remove(random.random_range(0..proposals.len()));
+                    let is_valid = version > 0 && expected_version.is_none_or(|it| it == version);
+                    assert_eq!(chain.complete_proposal(id), is_valid, "seed {seed}");
+                    writer = is_valid.then_some(member).or(writer);
+                    outcome_counts[usize::from(is_valid)] += 1;
+                }
+                _ => {
+                    let is_valid = writer.is_none_or(|writer| writer == member);
+                    assert_eq!(chain.claim_title(member), is_valid, "seed {seed}");
+                    writer = writer.or(Some(member));
+                    version += u64::from(is_valid);
+                }
+            }
+        }
+    }
+    assert!(outcome_counts.iter().all(|&count| count >= 10), "{outcome_counts:?}");
+}
+
+#[test]
+fn from_protocol_5_a_member_keeps_a_quota_that_equals_the_default() {
+    for protocol in PROTOCOLS {
+        let mut chain = Chain::new(protocol);
+        let own_quota = chain.builder.get_chain_state().registry.get_quotas().default;
+        let zero_quota = Quota { capacity_bytes: 0, refill_bytes_per_day: 0 };
+        for (member, quota) in [(Some("member-0".into()), own_quota), (None, zero_quota)] {
+            assert!(chain.pass_action(GovernanceAction::SetQuota { member, quota }));
+        }
+        let block = chain.commit_requests(&[sign_record(0, 1), sign_record(1, 2)]);
+        assert_eq!(block.entries.len(), usize::from(protocol != INITIAL_PROTOCOL));
+    }
+}
+
+#[test]
+fn from_protocol_5_a_block_skips_an_invalid_trade_id() {
+    let trade_ids = ["LC-1", "Z\u{fc}rich", "", "LC-1 ", "LC\0", "LC\u{200b}1", "Zu\u{308}rich"];
+    let sign_trade = |(number, trade_id): (u128, &str)| {
+        let content = TestConsortium::build_content(number, b"");
+        CONSORTIUM.sign_request(0, &RequestContent { trade_id: trade_id.into(), ..content })
+    };
+    let requests = Vec::from_iter((0..).zip(trade_ids).map(sign_trade));
+    for (protocol, entry_count) in PROTOCOLS.into_iter().zip([trade_ids.len(), 2]) {
+        let block = Chain::new(protocol).commit_requests(&requests);
+        assert_eq!(block.entries, requests[..entry_count]);
+    }
+}
+
+#[test]
+fn from_protocol_5_an_ambiguous_member_name_is_refused() {
+    let ambiguous_names = ["member-0/UK", "Bank", "Anyone", "member-1 ", "member-1, member-2"];
+    for protocol in PROTOCOLS {
+        let mut chain = Chain::new(protocol);
+        let earlier_id = chain.open_proposal(build_addition("Bank/Oslo/Port", 1)).unwrap();
+        for (seed, name) in (2..).zip(["Bank/Oslo", "member-00/UK", "member-1, N.A."]) {
+            assert!(chain.pass_action(build_addition(name, seed)), "{name}");
+        }
+        assert_eq!(chain.complete_proposal(earlier_id), protocol == INITIAL_PROTOCOL);
+        for (seed, name) in (9..).zip(ambiguous_names) {
+            let is_recorded = chain.open_proposal(build_addition(name, seed)).is_some();
+            assert_eq!(is_recorded, protocol == INITIAL_PROTOCOL, "{name}");
+        }
     }
 }

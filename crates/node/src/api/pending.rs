@@ -94,6 +94,9 @@ impl PendingTable {
                     SkipReason::GovernanceLimit => Decision::Refused(RefusalCause::Overloaded),
                     SkipReason::QuotaExhausted => Decision::Refused(RefusalCause::QuotaExhausted),
                     SkipReason::Expired => Decision::Rejected(Rejection::Expired),
+                    SkipReason::TradeId(error) => {
+                        Decision::Rejected(Rejection::Invalid(error.into()))
+                    }
                     SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
                 };
                 self.resolve_copy(&skipped.request, decision);

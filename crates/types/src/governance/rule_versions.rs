@@ -1,11 +1,13 @@
-//! The rules that differ between releases. They only decide which entries a new block records:
+//! The rules that differ between releases. They decide which entries a new block records:
 //! [`Registry::apply_entry`] accepts every entry that any release has recorded.
 
-use super::rules::is_own_action;
+use super::member_names::list_ambiguous_names;
+use super::rules::{is_own_action, require};
 use super::{
     EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, INITIAL_PROTOCOL, Registry,
 };
 use crate::Request;
+use crate::stream::{StreamGrant, StreamId};
 
 /// The rules by which a block's entries are chosen.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +22,8 @@ pub enum RuleVersion {
     /// Validator protocol 3: an exclusion can hold, an addition has no proof of possession, and
     /// evidence names neither a member nor a replica.
     Third,
-    /// Validator protocol 4, whose blocks a ledger of an earlier release gets until its activation (G7).
+    /// Validator protocol 4: a reassignment can have no effect, a quota that equals the default is
+    /// dropped, a member's name can be ambiguous, and a trade id can be any text.
     Fourth,
     /// The rules from validator protocol 5 on (G8).
     Current,
@@ -43,6 +46,9 @@ impl Registry {
     ) -> Result<(), GovernanceError> {
         if rules != RuleVersion::First {
             self.check_provability(request, rules)?;
+        }
+        if rules >= RuleVersion::Current {
+            self.check_added_name(request, location)?;
         }
         let find_signer = || self.find_governing_member(&request.get_client());
         let is_current = rules >= RuleVersion::Third;
@@ -92,6 +98,52 @@ impl Registry {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the reassignment that `request` would execute as the last approval.
+    pub fn find_executed_grant(
+        &self,
+        request: &Request,
+        location: &EntryLocation,
+    ) -> Option<(StreamId, StreamGrant)> {
+        match self.find_executed_action(request, location)? {
+            &GovernanceAction::ReassignStream { stream_id, grant } => Some((stream_id, grant)),
+            _ => None,
+        }
+    }
+
+    /// Returns the action of the proposal whose quorum `request` would complete.
+    fn find_executed_action(
+        &self,
+        request: &Request,
+        location: &EntryLocation,
+    ) -> Option<&GovernanceAction> {
+        let Ok(GovernanceEntry::Approve(id)) = GovernanceEntry::decode(request.get_payload())
+        else {
+            return None;
+        };
+        let signer = self.find_governing_member(&request.get_client()).ok()?;
+        let proposal = &self.proposals[self.find_proposal(&id, location.timestamp).ok()?];
+        self.completes_quorum(proposal, &signer.validator.name).then_some(&proposal.action)
+    }
+
+    /// Refuses the proposal and the last approval of an addition that makes a member's name ambiguous.
+    /// A removed member still owns its streams, so its name counts.
+    fn check_added_name(
+        &self,
+        request: &Request,
+        location: &EntryLocation,
+    ) -> Result<(), GovernanceError> {
+        let entry = GovernanceEntry::decode(request.get_payload());
+        let action = match &entry {
+            Ok(GovernanceEntry::Propose(action)) => Some(action),
+            _ => self.find_executed_action(request, location),
+        };
+        let Some(GovernanceAction::AddValidator { member, .. }) = action else { return Ok(()) };
+        let names = self.members.iter().map(|it| it.validator.name.as_str());
+        let earlier_count = list_ambiguous_names(names.clone()).len();
+        let count = list_ambiguous_names(names.chain([member.as_str()])).len();
+        require(count == earlier_count, GovernanceError::AmbiguousName)
     }
 
     /// Refuses an `action` that no rules before [`RuleVersion::Third`] propose or execute.

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::encryption_keys::MAX_DAILY_REGISTRATION_COUNT;
+use super::member_names::AMBIGUOUS_NAME_RULE;
 use super::member_proof::Authorization;
 use super::proposals::Subject;
 use super::registry::KeyRecord;
 use super::{
     AuditorRecord, GovernanceAction, GovernanceEntry, KeyHolder, MemberRecord, MemberStatus,
-    ProvenKey, Registry, SetMember, Suspension, ValidatorKeys,
+    ProvenKey, Registry, RuleVersion, SetMember, Suspension, ValidatorKeys,
 };
 use crate::committee::compute_quorum;
 use crate::limits::{
@@ -115,6 +116,14 @@ pub enum GovernanceError {
     InvalidProtocol,
     #[error("the next seal activates another protocol")]
     ActivationDue,
+    #[error("the stream has no record, so it cannot be reassigned")]
+    AbsentStream,
+    #[error(
+        "the stream does not have the expected version of the proposal; its proposer can withdraw it"
+    )]
+    StaleReassignment,
+    #[error("the member name is ambiguous: {AMBIGUOUS_NAME_RULE}")]
+    AmbiguousName,
 }
 
 impl Registry {
@@ -440,7 +449,11 @@ impl Registry {
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
             Action::ActivateProtocol { protocol } => self.protocol.approve_protocol(protocol),
-            Action::SetQuota { member, quota } => self.quotas.set_quota(member, quota),
+            Action::SetQuota { member, quota } => self.quotas.set_quota(
+                member,
+                quota,
+                RuleVersion::from_protocol(self.protocol.active),
+            ),
             Action::RegisterEncryptionKey { holder, encryption_key } => {
                 self.encryption_keys.register_key(holder, encryption_key, location);
             }

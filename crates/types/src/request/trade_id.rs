@@ -1,9 +1,15 @@
 //! The rule for the `trade_id` of a new record (`docs/formats.md`).
 //!
 //! Ids are compared byte for byte, so two spellings that look alike would split a trade's timeline.
-//! Signers and admission apply the rule. Batch validity does not, so stored ids stay valid.
+//! Signers, admission and the blocks from protocol 5 on apply the rule. Batch validity does not, so
+//! stored ids stay valid.
 
 use crate::limits::MAX_TRADE_ID_BYTES;
+
+const _: () = assert!(
+    matches!(unicode_normalization::UNICODE_VERSION, (18, 0, 0)),
+    "normalization is a block rule, so another UNICODE_VERSION needs another PROTOCOL_VERSION"
+);
 
 /// Why a text cannot be the `trade_id` of a new record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -10,13 +10,18 @@ use crate::{MemberId, Position, StreamVersion};
 /// reassignment is a version with an ordinary record, which every proof of the stream shows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct StreamGrant {
-    /// If present, the grant has no effect on a stream with another version at the last approval.
+    /// If present, the version that the stream must have at the last approval.
     pub expected_version: Option<StreamVersion>,
     /// One of these makes the update. Any member makes one that sets [`WriterSet::Nobody`].
     pub writers: WriterSet,
 }
 
 impl StreamGrant {
+    /// Returns whether the grant takes effect on a stream that is in `state` at the last approval.
+    pub fn matches_state(&self, state: &StreamState) -> bool {
+        self.expected_version.is_none_or(|version| version == state.version)
+    }
+
     /// Like [`EnvelopeUpdate::check_conditions`], for a stream with this grant.
     pub fn check_conditions(
         &self,
@@ -26,8 +31,7 @@ impl StreamGrant {
         state: Option<&StreamState>,
     ) -> Result<AppliedUpdate, StreamCondition> {
         let is_affected = |state: &&StreamState| {
-            state.last_position < approval_position
-                && self.expected_version.is_none_or(|version| version == state.version)
+            state.last_position < approval_position && self.matches_state(state)
         };
         let Some(state) = state.filter(is_affected) else {
             return update.check_conditions(writer, state);

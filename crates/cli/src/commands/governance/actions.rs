@@ -106,11 +106,11 @@ pub enum QuorumAction {
     SuspendAuditor { auditor: String },
     /// End an auditor's suspension
     ReinstateAuditor { auditor: String },
-    /// Give a stream to other writers, one of which then records that
+    /// Give a stream that has a record to other writers, one of which then records that
     ReassignStream {
         /// What `kiravale stream` prints as stream_id
         stream_id: StreamId,
-        /// Have no effect unless the stream has this version at the last approval
+        /// Refuse the last approval unless the stream has this version
         #[arg(long, value_name = "N")]
         expected_version: Option<std::num::NonZeroU64>,
         /// Up to 16 members separated by commas, `anyone` or `nobody`
