@@ -618,8 +618,8 @@ fn head_for_a_lagging_peer_is_resent_at_growing_intervals() {
     }
 }
 
-#[test]
-fn grants_relay_quotas_and_answers_follow_the_measured_link() {
+/// Returns the bytes of a core's answers in 10 s on a slow link, and its last report.
+fn answer_fetches_on_slow_link() -> (usize, FlowReport) {
     let consortium = TestConsortium::new(4, 0);
     let batches = sign_chain(&consortium, 1, 64);
     let fetch = Message::Fetch(vec![FetchItem::Chain(*batches[63].get_id(), 63)]);
@@ -635,6 +635,20 @@ fn grants_relay_quotas_and_answers_follow_the_measured_link() {
             _ => {}
         }
     }
+    (answer_bytes, flow)
+}
+
+/// K893.
+#[test]
+#[should_panic(expected = "grant_bytes_s is")]
+fn idle_validator_grants_a_sixth_of_a_slow_downlink() {
+    let grant_bytes_s = answer_fetches_on_slow_link().1.grant_bytes_s;
+    assert!(grant_bytes_s >= 5000, "grant_bytes_s is {grant_bytes_s}");
+}
+
+#[test]
+fn grants_relay_quotas_and_answers_follow_the_measured_link() {
+    let (answer_bytes, flow) = answer_fetches_on_slow_link();
     // The uplink carries 1,000,000 bytes in these 10 s.
     assert!((250_000..500_000).contains(&answer_bytes), "answer_bytes is {answer_bytes}");
     assert!((1000..30_000).contains(&flow.grant_bytes_s), "{flow:?}");

@@ -21,14 +21,22 @@ pub const LINK_DELAY: Duration = Duration::from_millis(80);
 
 /// Runs `script` in optimistic mode, with [`LINK_DELAY`] and a driver that enters a set at once.
 pub fn run_distant(validator_count: usize, script: impl Fn(&mut Script) -> Outcome) {
+    // F8: the added delay counts as queueing for 48 heartbeats, and the pacing then has to fall.
+    run_after_delay_rise(validator_count, 15_000, script);
+}
+
+fn run_after_delay_rise(
+    validator_count: usize,
+    warm_up_ms: u64,
+    script: impl Fn(&mut Script) -> Outcome,
+) {
     run_with_settings(
         validator_count,
         |settings| settings.enters_sets_at_once = true,
         |cluster| {
             cluster.wait_for_optimistic_mode()?;
             delay_links(cluster);
-            // F8: the added delay counts as queueing for 48 heartbeats, and the pacing then has to fall.
-            cluster.run_for_ms(15_000)?;
+            cluster.run_for_ms(warm_up_ms)?;
             script(cluster)
         },
     );
@@ -106,6 +114,21 @@ fn rotation_loses_no_request_and_costs_no_timeout() {
             assert_within_delays(change_set_under_load(script, &[0, 1, 2, 3], action)?, 8);
             assert!(script.count_branch("batch_signed_again") > 0);
             assert_eq!(script.count_branch("set_entered"), 4);
+            Ok(())
+        });
+    }
+}
+
+/// K892.
+#[test]
+#[should_panic(expected = "the highest latency is")]
+fn rotation_10_s_after_a_delay_rise_stays_within_nine_link_delays() {
+    for role in [0, 3] {
+        run_after_delay_rise(4, 10_000, |script| {
+            let node = script.assign_roles()[role];
+            let action = script.prepare_rotation(node);
+            let latency = change_set_under_load(script, &[0, 1, 2, 3], action)?;
+            assert!(latency <= 9 * LINK_DELAY, "the highest latency is {latency:?}");
             Ok(())
         });
     }

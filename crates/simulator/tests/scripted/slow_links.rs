@@ -7,7 +7,7 @@ use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, LinkFaults, NodeId};
 use crate::script::{Script, run_bft, run_optimistic, run_with_settings};
 
 /// Sets the round trip of every link of `slow_nodes`.
-fn set_round_trip(script: &mut Script, slow_nodes: &[NodeId], round_trip: Duration) {
+pub fn set_round_trip(script: &mut Script, slow_nodes: &[NodeId], round_trip: Duration) {
     let faults = LinkFaults { added_delay: round_trip / 2, ..LinkFaults::default() };
     let nodes = script.list_nodes();
     script.set_link_faults(slow_nodes, &nodes, faults);
@@ -196,7 +196,17 @@ fn sequencer_that_is_elected_among_over_f_slow_or_suspended_validators_is_not_re
 /// has no transport, so the script blocks new packets for its replacement delay, a tick and a redial.
 #[test]
 fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
-    const REPLACEMENT_DELAY: Duration = Duration::from_millis(2100);
+    fail_validator_after_long_round_trip(Duration::from_millis(2100));
+}
+
+/// K263: without a replacement, connections stall until the transport's shortest silence timeout.
+#[test]
+#[should_panic(expected = "commits resume more than 5 s after the round trip ended")]
+fn commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout() {
+    fail_validator_after_long_round_trip(Duration::from_millis(3400));
+}
+
+fn fail_validator_after_long_round_trip(stall_duration: Duration) {
     for failed_node in 0..4 {
         run_optimistic(|script| {
             let mut nodes = script.list_nodes();
@@ -209,7 +219,7 @@ fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
             script.set_link_faults(&nodes, &nodes, LinkFaults::BLOCKED);
             script.kill_node(nodes.remove(failed_node));
             let ended_at = script.get_now();
-            script.run_for(REPLACEMENT_DELAY)?;
+            script.run_for(stall_duration)?;
             set_round_trip(script, &nodes, Duration::ZERO);
             script.require_commit(&nodes, COMMIT_RESUME_TIMEOUT)?;
             let delay = script.get_now() - ended_at;

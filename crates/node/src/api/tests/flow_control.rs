@@ -1,6 +1,7 @@
 //! Credit and duplicates, through the real SDK and API (F1, F2).
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::join_all;
 use kiravale_client::{Error, Record, RefusalReason, RejectionReason};
@@ -47,6 +48,43 @@ async fn requests_wait_at_the_client_while_the_lane_is_full() {
     let outcomes = wait_for(join_all(submissions)).await;
     assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq(0..20));
     assert_eq!(cluster.get_lane_request_counts(), [20, 0, 0, 0]);
+}
+
+/// With the real clock, a full lane soon counts as a pause of commits.
+#[tokio::test]
+async fn queue_stays_bounded_while_commits_pause() {
+    let cluster = Cluster::start().await;
+    let (client, home) = (cluster.create_client_without_timeout(0), &cluster.validators[0]);
+    home.update_status(|status| status.free_window_bytes = 0);
+    let mut submissions = Vec::new();
+    for _ in 0..100 {
+        let record = Record::new(EntryKind::ShipmentHandoff, "BL-1", vec![1; MAX_PAYLOAD_BYTES]);
+        submissions.push(client.start_submission(record).await.unwrap());
+    }
+    wait_until(|| home.api.get_admission_statistics().waiting_stream_count == 1).await;
+    for _ in 0..50 {
+        let queued_bytes = home.api.get_admission_statistics().queued_bytes;
+        assert!(queued_bytes <= 17 << 20, "queued_bytes is {queued_bytes}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    home.update_status(|status| status.free_window_bytes = 1);
+    let outcomes = wait_for(join_all(submissions)).await;
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq(0..100));
+}
+
+/// K894.
+#[tokio::test]
+#[should_panic(expected = "the request waits for the verification pool")]
+async fn small_request_commits_while_the_verification_pool_is_blocked() {
+    let cluster = Cluster::start().await;
+    let (client, api) = (cluster.create_client_without_timeout(0), &cluster.validators[0].api);
+    let (_release, blocker) = std::sync::mpsc::channel::<()>();
+    let block_pool = move |_, _| _ = blocker.recv();
+    let verification = &api.get_context().verification;
+    verification.verify_requests(vec![cluster.sign_request(0, b"a")], block_pool).unwrap();
+    let submission = client.submit_signed(cluster.sign_request(1, b"a"));
+    let outcome = tokio::time::timeout(Duration::from_millis(500), submission).await;
+    outcome.expect("the request waits for the verification pool").unwrap();
 }
 
 #[tokio::test]
