@@ -7,17 +7,24 @@ use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, NodeId, Packet};
 
 use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
+use crate::slow_links::set_round_trip;
 
 pub fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
     let faults = DiskFaults { fsync_delay, ..DiskFaults::default() };
     nodes.iter().try_for_each(|&node| script.set_disk_faults(node, faults))
 }
 
-/// Commits three requests in turn, each within `timeout`.
+/// Commits three requests in turn, each within `timeout`. Each is submitted once, so it first waits
+/// within that time until `node` admits requests (D5).
 fn commit_requests(script: &mut Script, node: NodeId, timeout: Duration) -> Outcome {
     for _ in 0..3 {
+        let deadline = script.get_now() + timeout;
+        script.try_run_until(timeout, |it| it.get_status(node).unwrap().refusal.is_none())?;
         let key = script.submit_new_request(node).get_key();
-        assert!(script.try_run_until(timeout, |it| it.find_position(node, &key).is_some())?);
+        let remaining = deadline.saturating_sub(script.get_now());
+        let is_committed =
+            script.try_run_until(remaining, |it| it.find_position(node, &key).is_some())?;
+        assert!(is_committed, "a request takes over {timeout:?}");
     }
     Ok(())
 }
@@ -43,6 +50,54 @@ fn quorum_commits_however_slow_its_disks_are() {
                 },
             );
         }
+    }
+}
+
+#[test]
+fn quorum_commits_if_one_disk_and_another_link_are_slow() {
+    commit_with_slow_disk_and_slow_link(20);
+}
+
+/// K69.
+#[test]
+#[should_panic(expected = "a request takes over")]
+fn slower_of_a_slow_disk_and_a_slow_link_delays_no_request() {
+    commit_with_slow_disk_and_slow_link(6);
+}
+
+/// Some quorum has fast disks and another has fast links, but none has both. Once the timeouts have
+/// adapted, a request may take `latency_factor` times the shorter of the two delays.
+fn commit_with_slow_disk_and_slow_link(latency_factor: u32) {
+    let delays_ms = [(700, 1000), (1500, 2000), (4000, 4000), (20_000, 2000), (1500, 8000)];
+    for (disk_ms, link_ms) in delays_ms {
+        let [fsync_delay, round_trip] = [disk_ms, link_ms].map(Duration::from_millis);
+        run_optimistic(|script| {
+            let nodes @ [fast, slow_disk, slow_link, _] = script.assign_roles();
+            set_fsync_delay(script, &[slow_disk], fsync_delay)?;
+            set_round_trip(script, &[slow_link], round_trip);
+            commit_requests(script, fast, 20 * fsync_delay.max(round_trip))?;
+            commit_requests(script, fast, latency_factor * fsync_delay.min(round_trip))?;
+            set_fsync_delay(script, &nodes, Duration::ZERO)?;
+            set_round_trip(script, &nodes, Duration::ZERO);
+            script.run_for(fsync_delay.max(round_trip))?;
+            script.require_progress(&nodes)
+        });
+    }
+}
+
+#[test]
+fn quorum_commits_if_one_builder_and_another_disk_or_link_are_slow() {
+    for is_link_slow in [false, true] {
+        run_optimistic(|script| {
+            let ([fast, slow_builder, other, _], delay) =
+                (script.assign_roles(), Duration::from_secs(4));
+            script.set_build_delay(slow_builder, delay);
+            match is_link_slow {
+                true => set_round_trip(script, &[other], delay),
+                false => set_fsync_delay(script, &[other], delay)?,
+            }
+            commit_requests(script, fast, 20 * delay)
+        });
     }
 }
 

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use kiravale_types::ValidatorIndex;
+
 use super::Peers;
 use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
@@ -10,7 +12,7 @@ use crate::dissemination::flow::BacklogMeter;
 use crate::policy::{
     CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
     NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
-    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
     UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
 
@@ -91,23 +93,46 @@ impl Timing {
         let Config { committee, parameters, .. } = config;
         let (quorum, weak_quorum) = (committee.get_quorum(), committee.get_weak_quorum());
         let alive = || peers.get_alive().iter();
-        let select_unloaded =
-            |rank| select_lowest(alive().map(|peer| peers.get_unloaded_round_trip(peer)), rank);
-        let select_duration = |get_reported: fn(&Peers, _) -> Option<Duration>, own_duration| {
-            let voters = alive().filter(|&peer| peers.is_voting(peer));
-            let durations = voters.map(|peer| get_reported(peers, peer).unwrap_or(own_duration));
-            select_lowest(durations, quorum).unwrap_or_default()
+        let get_durations = |peer| {
+            let sync_duration = peers.get_sync_duration(peer);
+            let build_duration = peers.get_build_duration(peer);
+            (
+                sync_duration.unwrap_or(backlog.get_sync_duration(now)),
+                build_duration.unwrap_or(backlog.get_build_duration(now)),
+            )
         };
-        self.quorum_sync_duration =
-            select_duration(Peers::get_sync_duration, backlog.get_sync_duration(now));
-        self.quorum_build_duration =
-            select_duration(Peers::get_build_duration, backlog.get_build_duration(now));
-        let current = select_lowest(alive().map(|peer| peers.get_round_trip(peer)), quorum);
-        if let Some((current, unloaded)) = current.zip(select_unloaded(quorum)) {
+        let get_excess = |peer: ValidatorIndex, sample_count| {
+            peers.peers[peer.as_usize()].round_trips.get_excess(sample_count)
+        };
+        let voters = || alive().filter(|&peer| peers.is_voting(peer));
+        let get_excesses = |peer| {
+            let (sync_duration, build_duration) = get_durations(peer);
+            [
+                sync_duration.saturating_sub(NORMAL_SYNC_DURATION),
+                build_duration.saturating_sub(TARGET_BACKLOG),
+                get_excess(peer, CURRENT_ROUND_TRIP_SAMPLE_COUNT),
+            ]
+        };
+        let max_excess = find_uncovered_excess(&Vec::from_iter(voters().map(get_excesses)), quorum);
+        let is_measured = |&peer: &_| {
+            max_excess.is_none_or(|max| {
+                peers.is_voting(peer) && get_excesses(peer).iter().sum::<Duration>() <= max
+            })
+        };
+        let select_duration = |get_duration: &dyn Fn(ValidatorIndex) -> Duration| {
+            select_lowest(voters().filter(is_measured).map(get_duration), quorum)
+                .unwrap_or_default()
+        };
+        let select_for_quorum = |get_value: &dyn Fn(ValidatorIndex) -> Duration| {
+            select_lowest(alive().filter(is_measured).map(get_value), quorum)
+        };
+        self.quorum_sync_duration = select_duration(&|peer| get_durations(peer).0);
+        self.quorum_build_duration = select_duration(&|peer| get_durations(peer).1);
+        let current = select_for_quorum(&|peer| peers.get_round_trip(peer));
+        let unloaded = select_for_quorum(&|peer| peers.get_unloaded_round_trip(peer));
+        if let Some((current, unloaded)) = current.zip(unloaded) {
             let select_excess = |sample_count| {
-                let links = alive().map(|peer| &peers.peers[peer.as_usize()].round_trips);
-                select_lowest(links.map(|link| link.get_excess(sample_count)), quorum)
-                    .unwrap_or_default()
+                select_for_quorum(&|peer| get_excess(peer, sample_count)).unwrap_or_default()
             };
             self.quorum_round_trip = current + select_excess(CURRENT_ROUND_TRIP_SAMPLE_COUNT);
             let unloaded = unloaded + select_excess(UNLOADED_ROUND_TRIP_SAMPLE_COUNT);
@@ -120,7 +145,8 @@ impl Timing {
         self.common_round_trip =
             Duration::from_micros(report_us.into()).max(self.quorum_round_trip);
         let tolerance = self.verifier_round_trip / 4 + parameters.min_pacing_interval;
-        if let Some(round_trip) = select_unloaded(weak_quorum)
+        let unloaded_round_trips = alive().map(|peer| peers.get_unloaded_round_trip(peer));
+        if let Some(round_trip) = select_lowest(unloaded_round_trips, weak_quorum)
             && round_trip.abs_diff(self.verifier_round_trip) > tolerance
         {
             self.verifier_round_trip = round_trip;
@@ -138,4 +164,15 @@ impl Timing {
         };
         self.block_interval = compute_median(current().map(get_interval)).min(MAX_PACING_INTERVAL);
     }
+}
+
+/// B7: returns the total excess of the fastest quorum, if the timeouts would not cover it. `excesses` has
+/// what each voter's disk, builder and link take beyond the normal time. Measured separately, one quorum
+/// can have fast disks and another fast links while none has both.
+fn find_uncovered_excess(excesses: &[[Duration; 3]], quorum: usize) -> Option<Duration> {
+    let select_component =
+        |index: usize| select_lowest(excesses.iter().map(|it| it[index]), quorum);
+    let covered_excess = (0..3).map(select_component).sum::<Option<Duration>>()? + STEP_MARGIN;
+    select_lowest(excesses.iter().map(|it| it.iter().sum()), quorum)
+        .filter(|&it| it > covered_excess)
 }
