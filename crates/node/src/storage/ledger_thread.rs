@@ -25,6 +25,8 @@ const MAX_APPEND_JOB_COUNT: usize = 16;
 
 /// The core's windows bound its length: the core waits for the result of each build.
 pub type LedgerQueue = WorkQueue<LedgerCommand>;
+/// Each request has the generation of its core, which is replaced only after its last ledger command.
+pub type CheckQueue = WorkQueue<(u64, CheckRequest)>;
 
 /// Hears of each change of the ledger's head, after readers see it. No method may block.
 pub trait LedgerObserver: Send + Sync {
@@ -77,7 +79,7 @@ pub struct LedgerThread {
     pub observer: Arc<dyn LedgerObserver>,
     pub append_jobs: Arc<WorkQueue<AppendJob>>,
     pub log_pruners: Arc<WorkQueue<Pruning>>,
-    pub checks: Arc<WorkQueue<CheckRequest>>,
+    pub checks: Arc<CheckQueue>,
     pub membership: MembershipReceiver,
 }
 
@@ -156,8 +158,8 @@ impl LedgerThread {
             }
             LedgerCommand::Discard(hashes) => self.ledger.discard_blocks(&hashes),
             LedgerCommand::Check(request) => {
-                let checks = self.checks.clone();
-                self.run_after_appends(move || checks.push(request));
+                let (checks, generation) = (self.checks.clone(), self.core.get_generation());
+                self.run_after_appends(move || checks.push((generation, request)));
             }
             LedgerCommand::PruneLog(pruning) => {
                 let pruners = self.log_pruners.clone();

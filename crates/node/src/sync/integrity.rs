@@ -21,6 +21,7 @@ use crate::common::core_handle::CoreHandle;
 use crate::common::process_limits::lower_thread_priority;
 use crate::common::queue::WorkQueue;
 use crate::storage::identity_files::IdentityFiles;
+use crate::storage::ledger_thread::CheckQueue;
 use crate::storage::log_thread::LogQueue;
 use crate::sync::catch_up::{RepairClient, RepairSource};
 
@@ -55,7 +56,7 @@ pub struct IntegrityContext {
     /// The configured rate of the scrub, if any.
     pub scrub_bytes_per_s: Option<f64>,
     /// Closing it stops both threads.
-    pub checks: Arc<WorkQueue<CheckRequest>>,
+    pub checks: Arc<CheckQueue>,
     pub state: IntegrityState,
 }
 
@@ -124,10 +125,9 @@ impl IntegrityContext {
     pub fn run_check_thread(&self) -> io::Result<()> {
         lower_thread_priority();
         let (mut last_reread, mut generation) = (None, 0);
-        while let Some(requests) = self.checks.take_all(None) {
-            let Some(&request) = requests.last() else { continue };
+        while let Some((next_generation, request)) = take_check_request(&self.checks, &self.core) {
             // Each core numbers its re-reads from the start.
-            if std::mem::replace(&mut generation, self.core.get_generation()) != generation {
+            if std::mem::replace(&mut generation, next_generation) != generation {
                 last_reread = None;
             }
             self.state.is_check_running.store(true, Ordering::Relaxed);
@@ -425,6 +425,16 @@ impl CheckHandler for Scrubber<'_> {
     }
 }
 
+/// Waits for the newest request of the current core. A read for an earlier one must not count for it.
+fn take_check_request(checks: &CheckQueue, core: &CoreHandle) -> Option<(u64, CheckRequest)> {
+    loop {
+        let request = checks.take_all(None)?.pop();
+        if request.is_some_and(|(generation, _)| generation == core.get_generation()) {
+            return request;
+        }
+    }
+}
+
 fn compute_pause(byte_count: u64, bytes_per_s: f64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / bytes_per_s)
 }
@@ -436,7 +446,27 @@ fn compute_default_rate(byte_count: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use kiravale_types::ChainState;
+    use kiravale_types::fixtures::TestConsortium;
+
     use super::*;
+    use crate::membership::build_follower_status;
+
+    #[test]
+    fn queued_check_of_a_replaced_core_is_not_performed_for_its_successor() {
+        let committee = TestConsortium::new(4, 0).committee;
+        let core = CoreHandle::new(build_follower_status(
+            &ChainState::new_genesis(&committee),
+            &committee,
+        ));
+        let (checks, request) = (CheckQueue::new(), CheckRequest { reread_number: 1 });
+        checks.push((core.get_generation(), request));
+        assert_eq!(take_check_request(&checks, &core), Some((0, request)));
+        checks.push((core.get_generation(), request));
+        core.discard_events();
+        checks.close();
+        assert_eq!(take_check_request(&checks, &core), None);
+    }
 
     #[test]
     fn default_scrub_verifies_a_ledger_of_any_size_within_a_day() {
