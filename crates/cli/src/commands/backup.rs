@@ -27,8 +27,10 @@ pub struct BackupArguments {
     /// The most to read per second, so that the validator's disk stays responsive
     #[arg(long, value_name = "MB", default_value = "200")]
     max_mb_s: NonZeroU32,
-    /// Also verify the blocks of earlier runs, and refill their lost certificates
-    #[arg(long)]
+    /// Also verify the blocks of earlier runs, and refill their lost certificates. With `false`, damage
+    /// that changes no file time stays unnoticed
+    #[arg(long, value_name = "BOOL", action = clap::ArgAction::Set, default_value_t = true)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     verify_all: bool,
     #[command(flatten)]
     prefix: PrefixArgument,

@@ -11,6 +11,7 @@ use kiravale_node::DataDirectory;
 use kiravale_types::Committee;
 
 use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture};
+use crate::edited_files::file_editor::SharedMapping;
 use crate::loaded_cluster::{AFFECTED, LoadedCluster, VALIDATORS};
 use crate::support::{Workspace, assert_contains};
 
@@ -119,6 +120,33 @@ async fn extending_a_backup_finds_damage_before_its_checkpoint() -> Result<()> {
     assert_contains(&workspace.run_failing_command(&format!("{BACKUP} backup")), "does not verify");
     flip_backup_bit(&workspace)?;
     workspace.run_command(&format!("{BACKUP} backup"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn extending_a_backup_finds_damage_that_changes_no_file_time() -> Result<()> {
+    // On a disk, write-back makes the next write through a mapping change the file times.
+    let mut cluster =
+        LoadedCluster::start_in(Workspace::new_in_memory(1 << 30), ModeKind::Bft).await?;
+    for _ in 0..15 {
+        cluster.submit_records(20, 250_000).await?;
+    }
+    let (workspace, backup) =
+        (cluster.stop_and_check().await?, format!("{BACKUP} backup --max-mb-s 10000"));
+    workspace.run_command(&backup);
+    let mut mapping =
+        SharedMapping::open(&workspace.get_path("backup/ledger/segments/00000000.segment"));
+    for option in ["", "--verify-all", "--verify-all=true"] {
+        // This run records the present file times.
+        workspace.run_command(&backup);
+        mapping.get_bytes()[1 << 20] ^= 1;
+        assert_contains(
+            &workspace.run_failing_command(&format!("{backup} {option}")),
+            "does not verify",
+        );
+        mapping.get_bytes()[1 << 20] ^= 1;
+    }
+    workspace.run_command(&format!("{backup} --verify-all=false"));
     Ok(())
 }
 
