@@ -157,32 +157,11 @@ impl TradeIndex {
         Ok(())
     }
 
-    /// Makes `key` that of new runs. [`TradeIndex::rewrite_run_of_other_key`] converts the others, and
-    /// opening the index with `key` deletes those that remain.
-    pub fn replace_key(&self, key: &StorageKey) {
+    /// Empties the index, so that it is built again under `key`. The holder of the previous key may have
+    /// forged any run.
+    pub fn replace_key(&self, key: &StorageKey) -> io::Result<()> {
         *self.key.write() = key.clone();
-    }
-
-    /// Authenticates one more run with the current key, and returns `false` if there was none to do.
-    /// Queries continue meanwhile. A failure empties the index, and damage is recorded in `damage_log`.
-    pub fn rewrite_run_of_other_key(&self, damage_log: &DamageLog) -> io::Result<bool> {
-        let (_merge_guard, guard) = (self.merge_lock.lock(), self.write_lock.lock());
-        let (key, runs) = (self.get_storage_key(), self.state.read().runs.clone());
-        let Some((index, run)) = runs.iter().find_position(|run| !run.has_storage_key(&key)) else {
-            return Ok(false);
-        };
-        let output = run.iter_from((0, 0)).and_then(|records| {
-            Run::create(&self.disk, &self.directory, run.positions.clone(), &key, records)
-        });
-        let result = output.map(|output| self.state.write().runs[index] = Arc::new(output));
-        drop(guard);
-        match result {
-            Ok(()) => Ok(true),
-            Err(error) if is_damage(&error) => {
-                self.handle_damage(run, &error, damage_log).map(|()| false)
-            }
-            Err(error) => self.clear_entries().and(Err(error)),
-        }
+        self.clear_entries()
     }
 
     /// Returns, in order, the first `max_count` of `positions` whose key has the hash of
@@ -252,8 +231,7 @@ impl TradeIndex {
         error: &io::Error,
         damage_log: &DamageLog,
     ) -> io::Result<()> {
-        // A merge retires its inputs before it deletes their files, and a rewrite under this lock.
-        drop(self.write_lock.lock());
+        // A merge retires its inputs before it deletes their files.
         if !self.state.read().runs.iter().any(|current| Arc::ptr_eq(current, run)) {
             return Ok(());
         }

@@ -104,10 +104,6 @@ impl Run {
         Self::open(&path, positions, storage_key)
     }
 
-    pub fn has_storage_key(&self, storage_key: &StorageKey) -> bool {
-        self.key == derive_run_key(&self.positions, storage_key)
-    }
-
     /// Iterates over the records from the first that is at least `first`.
     pub fn iter_from(&self, first: Record) -> io::Result<impl Iterator<Item = io::Result<Record>>> {
         let page_count = (self.positions.end - self.positions.start).div_ceil(PAGE_RECORD_COUNT);

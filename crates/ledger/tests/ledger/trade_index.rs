@@ -170,24 +170,16 @@ fn damage_before_the_start_is_left_for_the_check_to_report() {
 }
 
 #[test]
-fn key_replacement_keeps_the_index_complete_and_an_interrupted_one_is_rebuilt() {
-    for max_run_count in [1, usize::MAX] {
-        let (directory, key) = (crate::support::create_directory(), StorageKey::generate());
-        let (index, damage_log) = (open_index(directory.path()), Default::default());
-        fill_index(&index);
-        index.replace_key(&key);
-        for _ in
-            (0..max_run_count).take_while(|_| index.rewrite_run_of_other_key(&damage_log).unwrap())
-        {
-            assert_complete(&index);
-            assert!(passes_check(&index));
-        }
-        drop(index);
-        let index = Arc::new(TradeIndex::open(directory.path(), key, 64).unwrap());
-        // At most 64 entries were only in memory.
-        assert_eq!(index.get_entry_count() + 64 >= ENTRY_COUNT, max_run_count > 1);
-        fill_index(&index);
-        assert_complete(&index);
-        assert!(passes_check(&index));
-    }
+fn key_replacement_discards_the_runs_that_the_previous_key_has_forged() {
+    let (directory, key) = (crate::support::create_directory(), StorageKey::generate());
+    fill_index_with(&open_index(directory.path()), |_| 0);
+    let index = open_index(directory.path());
+    index.replace_key(&key).unwrap();
+    fill_index(&index);
+    assert_complete(&index);
+    drop(index);
+    let index = Arc::new(TradeIndex::open(directory.path(), key, 64).unwrap());
+    // At most 64 entries were only in memory.
+    assert!(index.get_entry_count() + 64 >= ENTRY_COUNT);
+    assert!(passes_check(&index));
 }

@@ -197,6 +197,15 @@ impl RunDirectory {
         self.write_run(id, kind, key_count, records)
     }
 
+    /// Returns the records of a run of requests with the hashes of their ids, in the stored order.
+    pub fn iter_requests(
+        &self,
+        run: &Arc<Run>,
+        handle_step: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(u64, RequestRecord)>>> {
+        self.merge_records(std::slice::from_ref(run), 1, handle_step)
+    }
+
     /// Returns one of `pass_count` passes, which share the calls of `handle_step`, in hash order.
     fn merge_records<Record: RunRecord>(
         &self,

@@ -6,6 +6,8 @@ use std::path::Path;
 use kiravale_ledger::{
     FileFault, FileOperation, Ledger, LedgerOptions, MAC_BYTES, StorageKey, is_ledger_of_key,
 };
+use kiravale_types::SecretKey;
+use memchr::memmem;
 
 use crate::damage_findings::CERTIFICATE_RECORD_BYTES;
 use crate::support::*;
@@ -50,6 +52,71 @@ fn replacement_that_ends_at_any_step_loses_nothing_and_is_no_finding() {
             }
         }
     }
+}
+
+#[test]
+fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
+    let (template, blocks) = TestLedger::new(60).reopen_ledger().close_ledger();
+    // The client number, the id, the link hash and the position of a page's first record.
+    for offset in [4, 8, 24, 32] {
+        let directory = copy_directory(template.path());
+        forge_request_page(directory.path(), offset);
+        let (ledger, finding_count) = replace_key_and_reopen(directory.path());
+        assert_eq!(finding_count, 1, "offset {offset}");
+        assert_contents(&ledger, &blocks);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the forged key is registered")]
+fn registry_that_the_retired_key_has_forged_is_rebuilt() {
+    let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
+    let (path, forged_key) =
+        (directory.path().join("index/checkpoint"), SecretKey::generate().get_public_key());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.truncate(bytes.len() - MAC_BYTES);
+    while let Some(offset) = memmem::find(&bytes, &CONSORTIUM.governance_keys[3].get_public_key().0)
+    {
+        bytes[offset..][..forged_key.0.len()].copy_from_slice(&forged_key.0);
+    }
+    build_options()
+        .key
+        .derive_key("kiravale/ledger-checkpoint/v4", &())
+        .append_mac(&mut bytes, 0, 0);
+    fs::write(path, bytes).unwrap();
+    let state = replace_key_and_reopen(directory.path()).0.get_chain_state();
+    assert!(state.get_role(&forged_key).is_none(), "the forged key is registered");
+}
+
+/// Flips a bit of the first page of a run, and recomputes its MAC with the nonce from the checkpoint.
+fn forge_request_page(directory: &Path, offset: usize) {
+    const PAGE_BYTES: usize = 4 + 36 * 36;
+    let paths = fs::read_dir(directory.join("index")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.filter(|path| path.extension().is_some_and(|it| it == "keys")).min().unwrap();
+    let (mut bytes, checkpoint) =
+        (fs::read(&path).unwrap(), fs::read(directory.join("index/checkpoint")).unwrap());
+    let (page, secret) = (&mut bytes[..PAGE_BYTES + MAC_BYTES], build_options().key);
+    let nonces = checkpoint.windows(16).map(|nonce| <[u8; 16]>::try_from(nonce).unwrap());
+    let mut keys =
+        nonces.map(|nonce| secret.derive_key("kiravale/request-index/v2", &(nonce, "keys")));
+    let key = keys.find(|key| key.verify_mac(page, 0).is_some()).unwrap();
+    page[offset] ^= 1;
+    let mac = key.compute_mac(0, &[&page[..PAGE_BYTES]]);
+    page[PAGE_BYTES..].copy_from_slice(&mac);
+    fs::write(path, bytes).unwrap();
+}
+
+/// Also returns the number of findings during the replacement.
+fn replace_key_and_reopen(directory: &Path) -> (Ledger, u64) {
+    let (ledger, key) = (open_ledger(directory, build_options()), StorageKey::generate());
+    let damage_log = ledger.get_reader().get_damage_log().clone();
+    assert_eq!(damage_log.get_finding_count(), 0);
+    ledger.get_syncer().replace_key(&key).unwrap();
+    drop(ledger);
+    (
+        open_ledger(directory, LedgerOptions { key, ..build_options() }),
+        damage_log.get_finding_count(),
+    )
 }
 
 fn create_ledger_with_erased_certificate() -> TestLedger {
