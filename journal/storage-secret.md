@@ -1,5 +1,7 @@
 # A storage secret that outlives the validator key
 
+Since release 0.5.0 a rotation [replaces the secret](bugs/bug-l8-retired-key-authenticates-files.md).
+
 ## Problem
 
 Every MAC derived from the validator key. A rotation therefore rewrote the vote log and rebuilt the indexes, at 45 minutes per TB, before the validator voted.

@@ -140,7 +140,7 @@ def test_a_restore_takes_the_key_succession_of_its_own_key(new_devnet: Devnet) -
     assert not (devnet.working_directory / "new-2/key-succession").exists()
 
 
-def test_a_replaced_storage_secret_keeps_the_votes_and_survives_a_rotation(
+def test_a_replacement_and_a_rotation_each_change_the_storage_secret_and_keep_the_votes(
     new_devnet: Devnet,
 ) -> None:
     devnet, path = new_devnet, new_devnet.get_data_directory(3)
@@ -152,20 +152,21 @@ def test_a_replaced_storage_secret_keeps_the_votes_and_survives_a_rotation(
     rotate_key(devnet, 3)
     assert "locked by another process" in devnet.run_failing_command(*replace)
     devnet.stop_devnet_validator(3)
-    assert read_format() == first_format
+    rotated_format = read_format()
+    assert rotated_format != first_format
     (path / "vote-log").rename(path / "unmounted")
     assert "holds no vote log" in devnet.run_failing_command(*replace)
     (path / "unmounted").rename(path / "vote-log")
     devnet.run_command("kiravale", *replace)
     devnet.run_command("kiravale", "audit", "verify", str(path))
     second_format = read_format()
-    assert second_format != first_format
+    assert second_format not in (first_format, rotated_format)
     prefix = ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')
     with devnet.run_validator(3, prefix):
         rotate_key(devnet, 3)
     with devnet.run_validator(3, prefix):
         devnet.wait_until_voting(3)
         assert "LC-1" in devnet.run_command("kiravale", "timeline", "LC-1", "--validator=3")
-    assert read_format() == second_format
+    assert read_format() not in (first_format, rotated_format, second_format)
     assert "Rejoining" not in (devnet.working_directory / "validator.log").read_text()
     assert not (path / "damage.json").exists()

@@ -147,15 +147,21 @@ class Benchmark:
                 )
                 yield f"Timeline of {count:,} records, s", statistics.median(durations)
             yield "First backup, s", self.time_backup()
-            durations = (self.time_backup() for _ in range(REPEAT_COUNT))
-            yield "Backup of one new record, s", statistics.median(durations)
+            durations = (
+                self.time_backup("--verify-all=false") for _ in range(REPEAT_COUNT)
+            )
+            yield (
+                "Backup of one new record with `--verify-all=false`, s",
+                statistics.median(durations),
+            )
 
-    def time_backup(self) -> float:
+    def time_backup(self, *options: str) -> float:
         record = ["--kind=payment_release", "--trade-id=backup", "--payload=x"]
         self.time_client_command("submit", *record)
         return self.time_command(
             *("backup", "--max-mb-s=100000", f"--output={self.disk_path / 'backup'}"),
             f"--data-directory={self.find_data_directory(1)}",
+            *options,
         )
 
 

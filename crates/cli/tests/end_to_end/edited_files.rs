@@ -1,7 +1,7 @@
 //! A validator whose files are edited by someone who recomputes checksums and keeps file times.
 
 #[path = "../../../ledger/tests/ledger/file_editor.rs"]
-mod file_editor;
+pub mod file_editor;
 
 use std::fs;
 use std::path::PathBuf;
@@ -14,8 +14,10 @@ use file_editor::{
 };
 use kiravale_client::RequestOutcome;
 use kiravale_cluster::ModeKind;
+use kiravale_ledger::{StorageKey, TradeIndex, is_ledger_of_key};
 use kiravale_node::DataDirectory;
-use kiravale_types::{Position, SecretKey, ValidatorIndex};
+use kiravale_types::key_file::{read_key_file, write_key_file};
+use kiravale_types::{Entry, Position, SecretKey, ValidatorIndex};
 use memchr::memmem;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -23,6 +25,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::loaded_cluster::{AFFECTED, LARGE_PAYLOAD_BYTES, LoadedCluster, VALIDATORS};
+use crate::set_changes::{execute_actions, prepare_rotation};
 use crate::support::{TIMEOUT, Workspace, poll_until};
 
 const CHECKPOINT_FILE: &str = "ledger/index/checkpoint";
@@ -111,6 +114,47 @@ async fn require_repair_before_return(
     run_bft_epoch(&mut cluster, VALIDATORS[0]).await?;
     assert_eq!(read_bytes(), originals, "an edit is on disk");
     require_true_answers(cluster).await
+}
+
+#[tokio::test]
+async fn rotation_of_all_keys_rebuilds_nothing_and_leaves_no_file_of_a_retired_key() -> Result<()> {
+    let mut cluster = start_with_checkpoint(ModeKind::Bft).await?;
+    let paths = VALIDATORS.map(|validator| cluster.get_path(validator, ""));
+    let ledger_id = cluster.processes.get_directory().get_genesis().compute_ledger_id();
+    let derive_secret = |path: &PathBuf| {
+        StorageKey::new(&read_key_file(&path.join(DataDirectory::KEY_FILE)).unwrap(), &ledger_id)
+    };
+    let retired_secret = derive_secret(&paths[0]);
+    let actions =
+        VALIDATORS.iter().map(|&it| prepare_rotation(&cluster, it)).collect::<Result<Vec<_>>>()?;
+    execute_actions(&cluster.processes, &actions).await?;
+    for validator in VALIDATORS {
+        cluster.wait_for_log_line(validator, "rotated the validator key", 0).await;
+    }
+    cluster.require_progress().await?;
+    let has_new_secret =
+        |path: &PathBuf| is_ledger_of_key(&path.join("ledger"), &derive_secret(path)).unwrap();
+    poll_until("each ledger has the secret of its new key", || paths.iter().all(has_new_secret))
+        .await;
+    cluster.processes.kill_validators(&VALIDATORS).await?;
+
+    // An index of the retired key, and a secret file that a key of the editor wraps.
+    let index_path = paths[0].join(DataDirectory::TRADE_INDEX_DIRECTORY);
+    let entry =
+        cluster.certificates.iter().map(|it| &it.entry).min_by_key(|it| it.position).unwrap();
+    let forged_index = TradeIndex::open(&index_path, retired_secret.clone(), 1)?;
+    assert!(forged_index.append_entries(&[Entry { position: Position(0), ..entry.clone() }])?);
+    let editor_key = SecretKey::generate();
+    write_key_file(&paths[0].join(DataDirectory::NEXT_KEY_FILE), &editor_key)?;
+    let wrapped_secret = StorageKey::new(&editor_key, &ledger_id).wrap_keys([&retired_secret]);
+    fs::write(paths[0].join("storage-secret"), wrapped_secret)?;
+    cluster.processes.start_all()?;
+    cluster.require_progress().await?;
+    cluster.wait_for_log_line(VALIDATORS[0], "rebuilding the trade index", 0).await;
+    for text in ["rebuilding the indexes", "Rejoining", "is damaged;"] {
+        assert_eq!(VALIDATORS.map(|it| cluster.count_log_lines(it, text)), [0; 4], "{text}");
+    }
+    cluster.stop_and_check().await.map(drop)
 }
 
 #[tokio::test]

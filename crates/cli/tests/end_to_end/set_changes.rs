@@ -296,7 +296,7 @@ async fn change_set(
 }
 
 /// The approvals of each member are concurrent, so that the actions share a seal.
-async fn execute_actions(cluster: &LocalCluster, actions: &[GovernanceAction]) -> Result<()> {
+pub async fn execute_actions(cluster: &LocalCluster, actions: &[GovernanceAction]) -> Result<()> {
     let directory = cluster.get_directory();
     let members =
         directory.iter_validators().take(cluster.get_consortium().get_committee().get_quorum());
@@ -317,7 +317,7 @@ async fn execute_actions(cluster: &LocalCluster, actions: &[GovernanceAction]) -
     Ok(())
 }
 
-fn prepare_rotation(
+pub fn prepare_rotation(
     cluster: &LoadedCluster,
     validator: ValidatorIndex,
 ) -> Result<GovernanceAction> {

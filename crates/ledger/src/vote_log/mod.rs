@@ -224,11 +224,20 @@ impl<F: FileSystem> VoteLog<F> {
 
     /// Atomically and durably replaces the log with one of `records` that `key` authenticates.
     pub fn rewrite_records(&mut self, key: &StorageKey, records: Vec<Bytes>) -> io::Result<()> {
+        self.rotate_with_key(key, records.as_chunks::<1>().0)?.prune()
+    }
+
+    /// Like [`VoteLog::rotate`], but `key` authenticates the new file, so recovery replays no older one.
+    pub fn rotate_with_key(
+        &mut self,
+        key: &StorageKey,
+        records: &[impl AsRef<[Bytes]>],
+    ) -> io::Result<LogPruner<F>> {
+        self.sync()?;
         (self.key, self.writer) = (key.clone(), None);
-        self.run_or_poison(|log| {
-            log.start_file(records.as_chunks::<1>().0)?;
-            log.create_pruner().prune()
-        })
+        self.run_or_poison(|log| log.start_file(records).map(drop))?;
+        self.update_tracker();
+        Ok(self.create_pruner())
     }
 
     /// Treats the log as [`Recovery::Lost`], for a caller that cannot decode a recovered record.

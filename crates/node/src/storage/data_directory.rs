@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee, replace_erasure_key};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
@@ -17,9 +17,9 @@ use crate::NodeConfig;
 use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_replacement::move_next_key;
-use crate::storage::log_recovery::{UPGRADE_FILE, create_log};
+use crate::storage::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
 use crate::storage::state_replacement::complete_replacement;
-use crate::storage::storage_secret::{SecretFile, WrappingKeys};
+use crate::storage::storage_secret::{KeyReplacer, SecretFile, WrappingKeys};
 use crate::storage::volumes::{
     check_operator_files, create_private_directory, deny_access_to_others, is_unused_directory,
 };
@@ -278,19 +278,47 @@ impl DataDirectory {
     }
 
     /// Reads the validator's key. If `committee` has its next key, that first replaces it.
+    /// Neither the vote log nor the ledger may be open.
     pub(crate) fn load_keys(&self, committee: &Committee) -> Result<OwnKeys> {
+        self.load_keys_with(committee, &mut |key, next_key| {
+            self.replace_file_keys(committee, key, next_key)
+        })
+    }
+
+    /// The [`KeyReplacer`] of a closed vote log and ledger. Opening the ledger then rebuilds its indexes.
+    pub(crate) fn replace_file_keys(
+        &self,
+        committee: &Committee,
+        key: &StorageKey,
+        next_key: &StorageKey,
+    ) -> Result<()> {
+        replace_log_key(&self.path, committee, key, next_key, &self.guard.vote_tracker)?;
+        // The checks report and repair the records that keep the replaced secret.
+        let ledger_path = self.path.join(Self::LEDGER_DIRECTORY);
+        if let Err(error) = replace_erasure_key(&ledger_path, committee, key, next_key) {
+            tracing::warn!(%error, "cannot authenticate the erased certificates with the new secret");
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::load_keys`]. At a rotation it calls `replace_key` before the old key is deleted.
+    pub(crate) fn load_keys_with(
+        &self,
+        committee: &Committee,
+        replace_key: &mut KeyReplacer,
+    ) -> Result<OwnKeys> {
         let key = read_key_file(&self.path.join(Self::KEY_FILE))?;
         let Some(next_key) = self.find_rotated_key(committee, &key) else {
             let keys = WrappingKeys { current: &key, retired: None };
             return Ok(OwnKeys {
-                storage: self.secret_file.load_secret(committee, keys)?,
+                storage: self.secret_file.load_secret(committee, keys, replace_key)?,
                 secret: key,
             });
         };
         // The storage secret is about to depend on the next key. `move_next_key` reports a lasting failure.
         _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
         let keys = WrappingKeys { current: &next_key, retired: Some(&key) };
-        let storage = self.secret_file.load_secret(committee, keys)?;
+        let storage = self.secret_file.load_secret(committee, keys, replace_key)?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_key.get_public_key());
         let previous_key = self.rotated_key.lock().replace(next_key.clone());
         let old_key =

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use kiravale_consensus::{
     LogError, Record, StateRecord, create_replay_filter, decode_log, verify_logged_message,
 };
-use kiravale_ledger::{Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker};
+use kiravale_ledger::{
+    Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker, store_committee,
+};
 use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
@@ -144,12 +146,23 @@ pub(crate) fn replace_log_key(
     committee: &Committee,
     key: &StorageKey,
     next_key: &StorageKey,
+    tracker: &VoteTracker,
 ) -> io::Result<()> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    // The tracker follows the votes to the new file, unless the log has lost one of them.
+    let tracker =
+        if tracker.has_missing_vote(&path)? { Default::default() } else { tracker.clone() };
     let empty_cut = Cut::new(committee.get_size());
     let create_filter = || create_replay_filter(committee, &empty_cut);
     match VoteLog::open_with_filter(Disk::default(), &path, key, create_filter)? {
-        (mut log, Recovery::Records(payloads)) => log.rewrite_records(next_key, payloads),
+        (mut log, Recovery::Records(payloads)) => {
+            // A start without the ledger must know the set that has made `next_key` current.
+            if committee.get_number() > 0 {
+                store_committee(&Disk::default(), &path, Arc::new(committee.clone()))?;
+            }
+            log.track_votes(tracker, |_| false);
+            log.rewrite_records(next_key, payloads)
+        }
         (_, Recovery::Lost(_)) => Ok(()),
     }
 }
@@ -191,7 +204,7 @@ fn verify_signatures(
 mod tests {
     use kiravale_types::encoding::{decode, encode};
     use kiravale_types::fixtures::TestConsortium;
-    use kiravale_types::{Batch, BatchHeader, MemberId, Request};
+    use kiravale_types::{Batch, BatchHeader, Height, MemberId, Request};
 
     use super::*;
 
@@ -243,6 +256,40 @@ mod tests {
             loaded_bytes < LOG_BYTES,
             "the start holds {loaded_bytes} bytes of batches in memory"
         );
+    }
+
+    #[test]
+    fn key_rotation_loads_no_batch_of_a_sealed_set() {
+        let consortium = TestConsortium::new(4, 1);
+        let committee = consortium.change_validator_set(Height(1), &[0, 1, 2, 3]).0.committee;
+        let [keys, next_keys] = [SecretKey::generate(), consortium.validator_keys[0].clone()]
+            .map(|secret| OwnKeys::new(secret, &committee));
+        let (directory, tracker) = (create_long_log(&consortium, &keys), VoteTracker::default());
+        replace_log_key(directory.path(), &committee, &keys.storage, &next_keys.storage, &tracker)
+            .unwrap();
+        let (log, records) =
+            recover_log(&Disk::default(), directory.path(), &committee, &next_keys, &Cut::new(4))
+                .unwrap();
+        assert_eq!(records.unwrap(), [Record::State(StateRecord::Started(7))]);
+        // The new file holds every record that the rotation has loaded.
+        let file_bytes = log.get_file_bytes() as usize;
+        assert!(file_bytes < PAYLOAD_BYTES, "the rotation loaded {file_bytes} bytes");
+    }
+
+    #[test]
+    fn key_rotation_of_a_closed_log_keeps_the_votes_of_this_process() {
+        let (committee, directory) =
+            (TestConsortium::new(4, 1).committee, tempfile::tempdir().unwrap());
+        let ([key, next_key], tracker) =
+            ([(); 2].map(|()| StorageKey::generate()), VoteTracker::default());
+        let path = directory.path().join(DataDirectory::VOTE_LOG_DIRECTORY);
+        let mut log = VoteLog::create(Disk::default(), &path, &key).unwrap();
+        log.track_votes(tracker.clone(), |_| true);
+        log.append(Record::State(StateRecord::Started(7)).encode()).unwrap();
+        log.sync().unwrap();
+        drop(log);
+        replace_log_key(directory.path(), &committee, &key, &next_key, &tracker).unwrap();
+        assert!(tracker.has_vote() && !tracker.has_missing_vote(&path).unwrap());
     }
 
     #[test]

@@ -1,13 +1,13 @@
 //! The vote log's thread: group commit and rotation (D1).
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Instant;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{Event, SyncTicket};
-use kiravale_ledger::{LogChecker, VoteLog};
+use kiravale_ledger::{LogChecker, StorageKey, VoteLog};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -21,6 +21,9 @@ const ROTATION_BYTES: u64 = 64 << 20;
 const WAKE_BYTES: usize = 1 << 20;
 /// The core stops taking input while more than this waits for the disk.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// The core has this long to rotate the log for a new key.
+const KEY_REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The log actions, with each record encoded.
 pub enum LogCommand {
@@ -28,6 +31,8 @@ pub enum LogCommand {
     Sync(SyncTicket),
     Rotate(Vec<[Bytes; 2]>),
     CreateChecker(oneshot::Sender<LogChecker>),
+    /// Requests a rotation that starts a log of this key, and replies once that is durable.
+    ReplaceKey(StorageKey, mpsc::Sender<()>),
 }
 
 /// The state that the core's thread shares with the log's.
@@ -48,6 +53,7 @@ pub fn run_log_thread(
 ) -> io::Result<()> {
     // `None` from the request of a rotation until the core performs it.
     let mut rotation_bytes = Some(if log.has_outdated_format() { 0 } else { ROTATION_BYTES });
+    let mut next_key = None;
     while let Some(commands) = queue.commands.take_all(None) {
         let command_bytes = commands.iter().map(LogCommand::count_bytes).sum();
         let mut last_ticket = None;
@@ -56,9 +62,21 @@ pub fn run_log_thread(
                 LogCommand::Append(parts) => log.append(parts)?,
                 LogCommand::Sync(ticket) => last_ticket = Some(ticket),
                 LogCommand::CreateChecker(reply) => _ = reply.send(log.create_checker()?),
+                LogCommand::ReplaceKey(key, reply) => {
+                    next_key = Some((key, reply));
+                    queue.is_rotation_due.store(true, Ordering::Relaxed);
+                    // Any event makes the core take the request.
+                    core.request_fresh_head();
+                }
                 LogCommand::Rotate(records) => {
                     let waiters = std::mem::take(&mut *queue.renewal_waiters.lock());
-                    let pruning = Pruning { pruner: log.rotate(records)?, waiters };
+                    let pruner = match next_key.take() {
+                        Some((key, reply)) => {
+                            log.rotate_with_key(&key, &records).inspect(|_| _ = reply.send(()))
+                        }
+                        None => log.rotate(records),
+                    };
+                    let pruning = Pruning { pruner: pruner?, waiters };
                     ledger_queue.push(LedgerCommand::PruneLog(pruning));
                     // A rotation rewrites everything uncommitted. With a large backlog it must be
                     // rare, or the rewriting keeps the backlog large.
@@ -109,6 +127,24 @@ impl LogQueue {
         receiver.await.map_err(io::Error::other)
     }
 
+    /// Returns once the log is one file that `key` authenticates, written from the memory of `core`. The
+    /// ledger must be synced, and `core` must run but commit nothing.
+    pub fn replace_key(&self, key: &StorageKey, core: &CoreHandle) -> io::Result<()> {
+        let ((sender, reply), deadline) =
+            (mpsc::channel(), Instant::now() + KEY_REPLACEMENT_TIMEOUT);
+        self.push_commands(vec![LogCommand::ReplaceKey(key.clone(), sender)]);
+        loop {
+            match reply.recv_timeout(FAILURE_POLL_INTERVAL) {
+                Ok(()) => return Ok(()),
+                Err(mpsc::RecvTimeoutError::Timeout)
+                    if !core.inbox.is_closed() && Instant::now() < deadline => {}
+                Err(_) => {
+                    return Err(io::Error::other("the vote log was not rotated for the new key"));
+                }
+            }
+        }
+    }
+
     /// Returns `true` once for each file that has become large, and for each renewal.
     pub fn take_rotation_request(&self) -> bool {
         self.is_rotation_due.swap(false, Ordering::Relaxed)
@@ -119,7 +155,7 @@ impl LogCommand {
     fn count_bytes(&self) -> usize {
         match self {
             Self::Append(parts) => parts.iter().map(Bytes::len).sum(),
-            Self::Sync(_) | Self::CreateChecker(_) => 0,
+            Self::Sync(_) | Self::CreateChecker(_) | Self::ReplaceKey(..) => 0,
             Self::Rotate(records) => records.iter().flatten().map(Bytes::len).sum(),
         }
     }

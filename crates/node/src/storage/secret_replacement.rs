@@ -23,7 +23,10 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
         directory.config.is_replica || log_names.iter().any(|name| name.ends_with(".log")),
         "{log_path:?} holds no vote log; mount it or, if it is lost, let the validator rejoin first"
     );
-    let key = directory.secret_file.replace_secret(&committee, &keys.secret)?;
+    let key =
+        directory.secret_file.replace_secret(&committee, &keys.secret, &mut |key, next_key| {
+            directory.replace_file_keys(&committee, key, next_key)
+        })?;
     let ledger = Ledger::open(&path, committee, LedgerOptions { key, ..Default::default() })
         .with_context(|| format!("cannot rebuild the indexes in {path:?}"))?;
     let header = ledger.get_chain_state().header;

@@ -1,33 +1,33 @@
 //! The secret of a data directory's MACs (`journal/storage-secret.md`).
 //!
-//! It derives from the first validator key. From the first rotation or replacement on, a file holds it,
-//! wrapped by the current key.
+//! It derives from the validator key, unless `replace-storage-secret` or a rotation under release 0.4.0 has
+//! left another one in a file, wrapped by that key. A rotation returns to the derived secret. The new key
+//! never wraps an earlier one, so no earlier content of the file gives a retired key any power.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{
-    Disk, FileSystem, StorageKey, is_ledger_of_key, open_regular_file, read_from_device,
-    replace_erasure_key,
-};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, open_regular_file, read_from_device};
 use kiravale_types::{Committee, PublicKey, SecretKey};
 use parking_lot::Mutex;
 
 use crate::DataDirectory;
 use crate::common::clock::replace_clock_key;
-use crate::storage::data_directory::read_next_key;
 use crate::storage::key_check::check_directory_key;
-use crate::storage::log_recovery::replace_log_key;
 
 pub(crate) const SECRET_FILE: &str = "storage-secret";
 const MAX_FILE_BYTES: u64 = 4096;
 
+/// Durably authenticates the vote log with the second secret instead of the first, and does or starts the
+/// same for the ledger. It may be repeated after a crash.
+pub(crate) type KeyReplacer<'a> = dyn FnMut(&StorageKey, &StorageKey) -> Result<()> + 'a;
+
 #[derive(Debug)]
 pub struct SecretFile {
     data_path: PathBuf,
-    /// The secret stays the same for the rest of the process, whatever happens to the file.
+    /// Only a rotation changes the secret of a process, whatever happens to the file.
     loaded: Mutex<Option<LoadedSecret>>,
 }
 
@@ -41,8 +41,8 @@ pub(crate) struct WrappingKeys<'a> {
 #[derive(Debug, Clone)]
 struct LoadedSecret {
     secret: StorageKey,
-    /// The secret that the vote log may still have, during a replacement.
-    replaced_secret: Option<StorageKey>,
+    /// The secrets that the vote log may still have, during a rotation or a replacement.
+    replaced_secrets: Vec<StorageKey>,
     /// The bytes of the file, which are none if it is absent.
     content: Vec<u8>,
     /// The validator key with which the secret was last loaded.
@@ -59,6 +59,7 @@ impl SecretFile {
         &self,
         committee: &Committee,
         keys: WrappingKeys,
+        replace_key: &mut KeyReplacer,
     ) -> Result<StorageKey> {
         let mut cached = self.loaded.lock();
         let mut loaded = cached.clone().map_or_else(|| self.read_file(committee, keys), Ok)?;
@@ -75,7 +76,13 @@ impl SecretFile {
             "{} now holds the key {public_key}, expected {previous_key}",
             DataDirectory::KEY_FILE
         );
-        Ok(cached.insert(self.store_secret(committee, keys.current, loaded)?).secret.clone())
+        let wrapping_key = StorageKey::new(keys.current, committee.get_ledger_id());
+        if public_key != previous_key {
+            loaded
+                .replaced_secrets
+                .push(std::mem::replace(&mut loaded.secret, wrapping_key.clone()));
+        }
+        Ok(cached.insert(self.store_secret(&wrapping_key, loaded, replace_key)?).secret.clone())
     }
 
     /// Returns what [`Self::load_secret`] would, and then the secret of an incomplete replacement. It
@@ -85,8 +92,8 @@ impl SecretFile {
         committee: &Committee,
         keys: WrappingKeys,
     ) -> Result<Vec<StorageKey>> {
-        let LoadedSecret { secret, replaced_secret, .. } = self.read_file(committee, keys)?;
-        Ok([secret].into_iter().chain(replaced_secret).collect())
+        let LoadedSecret { secret, replaced_secrets, .. } = self.read_file(committee, keys)?;
+        Ok([secret].into_iter().chain(replaced_secrets).collect())
     }
 
     /// Returns the result of [`Self::load_secret`], which must have succeeded.
@@ -99,11 +106,17 @@ impl SecretFile {
         &self,
         committee: &Committee,
         key: &SecretKey,
+        replace_key: &mut KeyReplacer,
     ) -> Result<StorageKey> {
-        let (secret, replaced_secret) = (StorageKey::generate(), Some(self.get_secret()));
-        let (content, public_key) = (Vec::new(), key.get_public_key());
-        let loaded = LoadedSecret { secret: secret.clone(), replaced_secret, content, public_key };
-        *self.loaded.lock() = Some(self.store_secret(committee, key, loaded)?);
+        let (secret, replaced_secret) = (StorageKey::generate(), self.get_secret());
+        let wrapping_key = StorageKey::new(key, committee.get_ledger_id());
+        let loaded = LoadedSecret {
+            content: self.write_file(&wrapping_key, &[&secret, &replaced_secret])?,
+            secret: secret.clone(),
+            replaced_secrets: vec![replaced_secret],
+            public_key: key.get_public_key(),
+        };
+        *self.loaded.lock() = Some(self.store_secret(&wrapping_key, loaded, replace_key)?);
         Ok(secret)
     }
 
@@ -130,63 +143,52 @@ impl SecretFile {
             _ => {}
         }
         let derive_key = |key| StorageKey::new(key, committee.get_ledger_id());
-        // The next key may have wrapped it in a set that a lost ledger no longer shows.
-        let next_key = read_next_key(&self.data_path).ok().flatten();
-        let mut candidates =
-            [Some(keys.current), keys.retired, next_key.as_ref()].into_iter().flatten();
-        let secrets = candidates.find_map(|key| derive_key(key).unwrap_keys(&content));
-        let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
-        let (secret, replaced_secret) = match (secrets.as_deref(), keys.retired.map(derive_key)) {
-            (Some([secret, replaced @ ..]), _) => (secret.clone(), replaced.first().cloned()),
-            (_, Some(retired)) if is_ledger_of_key(&ledger_path, &retired)? => (retired, None),
-            // An earlier release, which changes the secret with the key, may have stopped at any step of that.
-            (_, retired) => (derive_key(keys.current), retired),
+        let (own_key, retired_key) = (derive_key(keys.current), keys.retired.map(derive_key));
+        let own_secrets = own_key.unwrap_keys(&content);
+        let secrets = own_secrets.clone().or_else(|| retired_key.as_ref()?.unwrap_keys(&content));
+        let (secret, replaced_secrets) = match own_secrets.as_deref() {
+            // Release 0.4.0 wrapped the retired key's secret before it moved the next key.
+            Some([secret, replaced @ ..]) if Some(secret) != retired_key.as_ref() => {
+                (secret.clone(), replaced.to_vec())
+            }
+            _ => (own_key, secrets.clone().unwrap_or_else(|| Vec::from_iter(retired_key))),
         };
         if secrets.is_none() {
             check_directory_key(&self.data_path, committee, keys, !content.is_empty())?;
             content.clear();
         }
         let public_key = keys.current.get_public_key();
-        Ok(LoadedSecret { secret, replaced_secret, content, public_key })
+        Ok(LoadedSecret { secret, replaced_secrets, content, public_key })
     }
 
-    /// Durably wraps `loaded` by `key`, and completes its replacement. A start after a crash repeats it.
+    /// Completes a rotation or a replacement of `loaded`. A start after a crash repeats it.
     fn store_secret(
         &self,
-        committee: &Committee,
-        key: &SecretKey,
+        wrapping_key: &StorageKey,
         mut loaded: LoadedSecret,
+        replace_key: &mut KeyReplacer,
     ) -> Result<LoadedSecret> {
         let (disk, path) = (Disk::default(), self.get_path());
-        let wrapping_key = StorageKey::new(key, committee.get_ledger_id());
-        let write_file = |secrets: &[&StorageKey]| {
-            let content = wrapping_key.wrap_keys(secrets.iter().copied());
-            disk.replace_file(&path, &content).with_context(|| format!("cannot write {path:?}"))?;
-            anyhow::Ok(content)
-        };
-        if let Some(replaced) = loaded.replaced_secret.take() {
-            write_file(&[&loaded.secret, &replaced])?;
-            replace_log_key(&self.data_path, committee, &replaced, &loaded.secret)?;
-            replace_clock_key(&disk, &self.data_path, &replaced, &loaded.secret)
-                .context("cannot authenticate the clock's state with the new secret")?;
-            let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
-            // The checks report and repair the records that keep the replaced secret.
-            if let Err(error) =
-                replace_erasure_key(&ledger_path, committee, &replaced, &loaded.secret)
-            {
-                tracing::warn!(%error, "cannot authenticate the erased certificates with the new secret");
+        if !loaded.replaced_secrets.is_empty() {
+            for replaced in std::mem::take(&mut loaded.replaced_secrets) {
+                replace_key(&replaced, &loaded.secret)?;
+                replace_clock_key(&disk, &self.data_path, &replaced, &loaded.secret)
+                    .context("cannot authenticate the clock's state with the new secret")?;
             }
-        } else if loaded.content.is_empty() && loaded.secret == wrapping_key {
-            if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
-                tracing::error!(?path, "the storage secret is damaged");
-                disk.rename_file(&path, &path.with_extension("damaged"))?;
-            }
-            return Ok(loaded);
-        } else if wrapping_key.unwrap_keys(&loaded.content).is_some() {
-            return Ok(loaded);
+            loaded.content = self.write_file(wrapping_key, &[&loaded.secret])?;
+        } else if loaded.content.is_empty() && path.metadata().is_ok_and(|it| it.len() > 0) {
+            tracing::error!(?path, "the storage secret is damaged");
+            disk.rename_file(&path, &path.with_extension("damaged"))?;
         }
-        loaded.content = write_file(&[&loaded.secret])?;
         Ok(loaded)
+    }
+
+    /// Durably stores `secrets`, and returns the content of the file.
+    fn write_file(&self, wrapping_key: &StorageKey, secrets: &[&StorageKey]) -> Result<Vec<u8>> {
+        let (path, content) = (self.get_path(), wrapping_key.wrap_keys(secrets.iter().copied()));
+        (Disk::default().replace_file(&path, &content))
+            .with_context(|| format!("cannot write {path:?}"))?;
+        Ok(content)
     }
 
     fn get_path(&self) -> PathBuf {

@@ -35,7 +35,9 @@ use crate::membership::Follower;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
 use crate::storage::ledger_thread::LedgerCommand;
+use crate::storage::log_recovery::replace_log_key;
 use crate::storage::log_thread::run_log_thread;
+use crate::storage::storage_secret::KeyReplacer;
 
 /// Dropping it stops and joins every thread, in the order of the fields.
 pub(super) struct NodeRuntime {
@@ -89,13 +91,32 @@ impl NodeRuntime {
         let reader = &services.api.get_context().ledger;
         self.set_tasks.stop_tasks(services);
         // A core at the seal builds no block, so it can disseminate batches during the disk writes.
-        if !reader.get_chain_state().is_set_retired {
+        let is_at_seal = reader.get_chain_state().is_set_retired;
+        if !is_at_seal {
             self.core_worker.stop_thread();
         }
         let committee = adopt_committee(services, committee)?;
         #[cfg(feature = "fault-injection")]
         ensure!(!environment.faults.borrow().fails_set_changes, "fails_set_changes is set");
-        update_keys(&environment.directory, &committee, &mut self.keys)?;
+        update_keys(&environment.directory, &committee, &mut self.keys, &mut |key, next_key| {
+            let Environment { directory, disk, .. } = environment;
+            if is_at_seal && self.log_worker.is_some() {
+                // A start without the ledger must know the set that has made `next_key` current.
+                store_log_committee(disk, directory, &committee)?;
+                services.log_queue.replace_key(next_key, &services.core)?;
+            } else {
+                self.log_worker = None;
+                replace_log_key(
+                    &directory.path,
+                    &committee,
+                    key,
+                    next_key,
+                    &directory.guard.vote_tracker,
+                )?;
+            }
+            reader.get_syncer().replace_key(next_key)?;
+            Ok(services.integrity.trade_index.replace_key(next_key)?)
+        })?;
         let keys = &self.keys;
         services.verification_pool.set_committee(committee.clone());
         let may_continue = self.log_worker.is_some()
@@ -162,11 +183,16 @@ impl Drop for NodeRuntime {
 }
 
 /// Only an own rotation needs the key files, whose volume may be unavailable.
-fn update_keys(directory: &DataDirectory, committee: &Committee, keys: &mut OwnKeys) -> Result<()> {
+fn update_keys(
+    directory: &DataDirectory,
+    committee: &Committee,
+    keys: &mut OwnKeys,
+    replace_key: &mut KeyReplacer,
+) -> Result<()> {
     if committee.find_validator(&keys.secret.get_public_key()).is_none() {
         let member = committee.find_member(&keys.secret.get_public_key());
         let is_member = member.is_some_and(|it| committee.find_member_index(it.id).is_some());
-        match directory.load_keys(committee) {
+        match directory.load_keys_with(committee, replace_key) {
             Err(error) if !is_member => {
                 tracing::warn!(error = format!("{error:#}"), "cannot read the key files");
             }

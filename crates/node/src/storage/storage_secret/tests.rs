@@ -9,6 +9,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::common::clock::{WallClock, store_held_step};
+use crate::storage::log_recovery::replace_log_key;
 use crate::{NodeConfig, init_data_directory, replace_storage_secret};
 
 /// A data directory with one logged record, whose next key is a validator's and whose own key is not.
@@ -40,6 +41,13 @@ impl PendingRotation {
         Ok(DataDirectory::open(self.directory.path())?
             .load_keys(&self.consortium.committee)?
             .storage)
+    }
+
+    fn derive_next_secret(&self) -> StorageKey {
+        StorageKey::new(
+            &self.consortium.validator_keys[0],
+            self.consortium.committee.get_ledger_id(),
+        )
     }
 
     fn has_record_under(&self, secret: &StorageKey) -> bool {
@@ -78,12 +86,68 @@ fn interrupt_each_step(
 }
 
 #[test]
-fn rotation_keeps_the_secret_after_a_crash_at_any_step() {
-    interrupt_each_step(
-        || PendingRotation::new(true),
-        |test| test.load_secret().is_ok(),
-        |test, secret, _| assert_eq!(*secret, test.first_secret),
-    );
+fn rotation_replaces_the_secret_and_keeps_the_log_after_a_crash_at_any_step() {
+    // What the first and the next key have wrapped before: nothing, a random secret, or as in release 0.4.0.
+    for (has_random_secret, is_wrapped_by_next_key) in
+        [(false, false), (true, false), (false, true)]
+    {
+        let create_directory = || {
+            let test = PendingRotation::new(true);
+            let (path, committee) = (test.directory.path(), &test.consortium.committee);
+            if has_random_secret {
+                let secret = StorageKey::generate();
+                replace_log_key(path, committee, &test.first_secret, &secret, &Default::default())
+                    .unwrap();
+                fs::write(path.join(SECRET_FILE), test.first_secret.wrap_keys([&secret])).unwrap();
+            } else if is_wrapped_by_next_key {
+                let content = test.derive_next_secret().wrap_keys([&test.first_secret]);
+                fs::write(path.join(SECRET_FILE), content).unwrap();
+            }
+            test
+        };
+        interrupt_each_step(
+            create_directory,
+            |test| {
+                let has_succeeded = test.load_secret().is_ok();
+                // An editor can keep the file of this moment, and put it back later.
+                let content = fs::read(test.directory.path().join(SECRET_FILE)).unwrap_or_default();
+                let secrets = test.derive_next_secret().unwrap_keys(&content).unwrap_or_default();
+                assert!(
+                    is_wrapped_by_next_key
+                        || secrets.iter().all(|it| *it == test.derive_next_secret())
+                );
+                has_succeeded
+            },
+            |test, secret, _| {
+                assert_eq!(*secret, test.derive_next_secret());
+                assert!(!test.has_record_under(&test.first_secret));
+            },
+        );
+    }
+}
+
+#[test]
+fn secret_file_that_only_an_unapproved_next_key_wraps_is_not_used() {
+    let (test, editor_key) = (PendingRotation::new(true), SecretKey::generate());
+    test.load_secret().unwrap();
+    let (path, committee) = (test.directory.path(), &test.consortium.committee);
+    write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &editor_key).unwrap();
+    let content =
+        StorageKey::new(&editor_key, committee.get_ledger_id()).wrap_keys([&test.first_secret]);
+    fs::write(path.join(SECRET_FILE), content).unwrap();
+    assert_ne!(test.load_secret().ok(), Some(test.first_secret.clone()));
+}
+
+#[test]
+fn secret_that_a_rotation_of_release_0_4_0_has_kept_stays_in_use() {
+    let test = PendingRotation::new(true);
+    let path = test.directory.path();
+    fs::write(path.join(SECRET_FILE), test.derive_next_secret().wrap_keys([&test.first_secret]))
+        .unwrap();
+    fs::rename(path.join(DataDirectory::NEXT_KEY_FILE), path.join(DataDirectory::KEY_FILE))
+        .unwrap();
+    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+    assert!(test.has_record_under(&test.first_secret));
 }
 
 #[test]
@@ -91,11 +155,17 @@ fn rotation_that_an_earlier_release_began_keeps_the_log() {
     for has_converted_log in [false, true] {
         let create_directory = || {
             let test = PendingRotation::new(false);
-            let TestConsortium { committee, validator_keys, .. } = &test.consortium;
+            let committee = &test.consortium.committee;
             if has_converted_log {
-                let next_secret = StorageKey::new(&validator_keys[0], committee.get_ledger_id());
-                replace_log_key(test.directory.path(), committee, &test.first_secret, &next_secret)
-                    .unwrap();
+                let next_secret = test.derive_next_secret();
+                replace_log_key(
+                    test.directory.path(),
+                    committee,
+                    &test.first_secret,
+                    &next_secret,
+                    &Default::default(),
+                )
+                .unwrap();
             }
             test
         };
@@ -113,7 +183,8 @@ fn replacement_keeps_the_log_after_a_crash_at_any_step() {
         || PendingRotation::new(true),
         |test| replace_storage_secret(test.directory.path()).is_ok(),
         |test, _, has_succeeded| {
-            assert!(!has_succeeded || !test.has_record_under(&test.first_secret))
+            assert!(!test.has_record_under(&test.first_secret));
+            assert!(!has_succeeded || !test.has_record_under(&test.derive_next_secret()))
         },
     );
 }
@@ -157,7 +228,7 @@ fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() 
         assert_eq!(directory.load_keys(committee).is_ok(), is_own_key);
     }
     drop(directory);
-    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
 }
 
 #[test]
@@ -167,7 +238,7 @@ fn process_keeps_its_secret_and_restores_the_file() {
     let directory = DataDirectory::open(test.directory.path()).unwrap();
     directory.load_keys(committee).unwrap();
     fs::remove_file(&path).unwrap();
-    assert_eq!(directory.load_keys(committee).unwrap().storage, test.first_secret);
+    assert_eq!(directory.load_keys(committee).unwrap().storage, test.derive_next_secret());
     for is_restored in [true, false] {
         assert_eq!(directory.secret_file.restore_file(&Disk::default()).unwrap(), is_restored);
     }
@@ -177,7 +248,7 @@ fn process_keeps_its_secret_and_restores_the_file() {
         .inject_fault();
     assert!(test.load_secret().is_err(), "an outage was taken for a loss");
     drop(fault);
-    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
 }
 
 #[test]
@@ -190,5 +261,5 @@ fn start_with_the_retired_key_keeps_the_secret_file() {
     fs::write(&key_path, retired_key).unwrap();
     assert!(test.load_secret().unwrap_err().to_string().contains("belong to another key"));
     fs::write(&key_path, current_key).unwrap();
-    assert_eq!(test.load_secret().unwrap(), test.first_secret);
+    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
 }

@@ -1,0 +1,46 @@
+# L8: a retired key still authenticated the files
+
+**Found by** a model-made test on real processes.
+
+**Symptom.** An editor with only the retired key wrote a trade index that omitted an entry, and the validator signed that timeline. After
+`replace-storage-secret` it still did, if the editor put the earlier `storage-secret` back.
+
+**Cause.** [The secret derived from the first key](../storage-secret.md), and each later key wrapped it. Reading showed a second way in: a start took the
+secret from a file that `next-validator.key` wrapped, although no quorum had approved that key. So an editor needed no stolen key at all.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Rebuild the indexes at each rotation, as 0.3.0 did | Over f rotations at once stop commits for 45 minutes per TB |
+| A random secret, with the old one beside it in the file until all is converted | That file can be put back |
+| Keep the retired key file until all is converted, and resume after a crash | The stolen key is on disk for minutes, and each start in that time trusts its indexes |
+| **Derive the secret from the new key, convert in the running process, and rebuild after an interruption** | Chosen. No start trusts an index of the retired key, and the new key never wraps the old secret |
+
+## Fix
+
+1. The vote log's directory gets the new set, so that a start without the ledger finds the rotation.
+2. The core, which waits at the seal, writes the vote log from memory under the new secret. A closed log is converted from its files.
+3. `clock.json` and `storage-secret` follow, and only then is the retired key deleted. A start before that repeats the steps.
+4. The trade index is rebuilt from the blocks. A first version copied its runs, and so gave a forgery the new MAC.
+5. A thread copies each run of the request index, and compares a keyed sum of its records with that of the certified entries. A difference causes a rebuild. The erased certificates, the checkpoint, the manifest and `ledger/format` are last.
+
+A start no longer tries an unapproved next key.
+
+## Tests
+
+`rotation_of_all_keys_rebuilds_nothing_and_leaves_no_file_of_a_retired_key` runs on real processes. Each write, fsync and rename fails in turn in
+`rotation_replaces_the_secret_and_keeps_the_log_after_a_crash_at_any_step` and `replacement_that_ends_at_any_step_loses_nothing_and_is_no_finding`.
+See also `request_index_that_the_retired_key_has_forged_is_rebuilt` and `secret_file_that_only_an_unapproved_next_key_wraps_is_not_used`.
+
+## Cost
+
+The rotating validator enters its set one rotation of the vote log later, reads its ledger once for the trade index, and serves no timeline until then. It reads it once more for the request index. A crash before that ends, or a
+stop that would have to wait over 10 s for it, costs a rebuild of the indexes at the next start. No stored format has changed.
+
+## Limits
+
+- **Open:** a chain state or a stream state that the key's holder forged before the copy gets the new MAC. Checking those needs a replay of all blocks beside the open ledger.
+  `replace-storage-secret` rebuilds them. `registry_that_the_retired_key_has_forged_is_rebuilt` is an expected failure.
+- A rotation under 0.4.0 has left a file in which the current key wraps the old secret. No local state can tell a genuine one from one that was put back, so only another rotation ends that.
+- While `validator.key` holds the retired key, a start accepts a vote log of its secret, because a crash leaves the same files.
