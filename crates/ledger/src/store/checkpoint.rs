@@ -253,7 +253,7 @@ impl Shared {
         restore_file(&self.options.disk, self.directory.join(CHECKPOINT_FILE), &content)
     }
 
-    /// Durably authenticates the checkpoint with `key`, which the manifest then uses too.
+    /// Durably authenticates the checkpoint with `key`.
     pub fn replace_checkpoint_key(&self, key: &StorageKey) -> io::Result<()> {
         let mut catalog = self.catalog.lock();
         *self.key.write() = key.clone();

@@ -54,7 +54,7 @@ impl LedgerSyncer {
 }
 
 impl Shared {
-    /// Returns the key of all files but the runs.
+    /// Returns the key of all files but the runs and the manifest, which get a new key first.
     pub fn get_key(&self) -> StorageKey {
         self.key.read().clone()
     }
@@ -82,6 +82,8 @@ impl Shared {
 
     /// It leaves the remaining work to a later replacement, if one begins.
     fn replace_file_keys(self: &Arc<Self>, key: &StorageKey) -> io::Result<()> {
+        // A start after a power loss needs an authentic durable length.
+        self.run_sync(|synced| self.update_manifest(synced))?;
         let is_superseded = || self.run_directory.get_key() != *key;
         while !self.has_only_runs_of_key(key) {
             self.check_usable()?;
@@ -99,7 +101,6 @@ impl Shared {
         }
         self.certificates.replace_key(key, || self.check_usable())?;
         self.replace_checkpoint_key(key)?;
-        self.run_sync(|synced| self.update_manifest(synced))?;
         self.restore_format_file()?;
         tracing::info!("authenticated the ledger's files with the new storage secret");
         Ok(())

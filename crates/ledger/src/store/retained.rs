@@ -124,7 +124,7 @@ impl Shared {
             return Ok(());
         };
         self.run_sync(|synced| {
-            let key = self.get_key();
+            let key = self.run_directory.get_key();
             let stored = Manifest::read_file(&self.directory, &self.get_committee(), Some(&key))?;
             let stored_length = stored.get_durable_bytes().filter(|_| stored.is_authentic);
             self.segment_writer.extend_retained_end(end_offset.max(stored_length.unwrap_or(0)));

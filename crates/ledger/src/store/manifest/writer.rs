@@ -129,7 +129,7 @@ impl Shared {
             tails: self.read_tails(synced)?,
             ..Statement::new(&self.get_committee(), self.options.segment_bytes)
         };
-        let record = statement.encode_record(&self.get_key());
+        let record = statement.encode_record(&self.run_directory.get_key());
         if record != self.manifest.content.lock().statement {
             self.manifest.replace_file(&self.options.disk, record, end_offset)?;
         }
