@@ -59,6 +59,8 @@ pub enum Event {
     Requests(Vec<Request>),
     /// A client needs a certified head with a current timestamp (R3). The core limits the rate.
     FreshHeadRequested,
+    /// Asks for an [`Action::RotateLog`] also at a seal. The log's directory must name the next set (D6).
+    SealedLogRotationRequested,
     /// The result of [`Action::VerifyBatch`].
     BatchVerified {
         /// The batch.

@@ -67,6 +67,7 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::FreshHeadRequested => "  fresh head requested".to_owned(),
         Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
         Event::LedgerCheckFailed
+        | Event::SealedLogRotationRequested
         | Event::StopRequested
         | Event::PeerDisconnected(_)
         | Event::MessagesDelayed(_)

@@ -64,9 +64,7 @@ pub fn run_log_thread(
                 LogCommand::CreateChecker(reply) => _ = reply.send(log.create_checker()?),
                 LogCommand::ReplaceKey(key, reply) => {
                     next_key = Some((key, reply));
-                    queue.is_rotation_due.store(true, Ordering::Relaxed);
-                    // Any event makes the core take the request.
-                    core.request_fresh_head();
+                    core.push_event(Event::SealedLogRotationRequested);
                 }
                 LogCommand::Rotate(records) => {
                     let waiters = std::mem::take(&mut *queue.renewal_waiters.lock());
@@ -128,7 +126,7 @@ impl LogQueue {
     }
 
     /// Returns once the log is one file that `key` authenticates, written from the memory of `core`. The
-    /// ledger must be synced, and `core` must run but commit nothing.
+    /// ledger must be synced up to a seal, the log's directory must name the next set, and `core` must run.
     pub fn replace_key(&self, key: &StorageKey, core: &CoreHandle) -> io::Result<()> {
         let ((sender, reply), deadline) =
             (mpsc::channel(), Instant::now() + KEY_REPLACEMENT_TIMEOUT);
