@@ -11,8 +11,8 @@ K816 was a gap in the rule that chose between the two checks.
 **Fix.** The short check is deleted, with that rule, its two options and its fault counters. `index/verification` now only orders the scrub. Its MAC has
 a new domain, so the table of 0.4.0 counts as empty, and the scrub starts one new pass.
 
-**Tests.** `optimistic_mode_does_not_return_after_a_planned_stop_with_an_edit_on_disk` has a ledger of 70 MB, so it fails on 0.4.0 only with
-`short_check_bytes` set to 0. `check_reads_every_block_whatever_the_table_holds` and `every_validator_rereads_after_a_planned_stop_and_after_each_set_change`
+**Tests.** `optimistic_mode_does_not_return_after_a_planned_stop_with_an_edit_on_disk` has a ledger of 70 MB, which the short check of 0.4.0 read
+wholly. So it guards only against a check that skips more. The failure itself was seen with a script and a ledger of 1.4 GiB. `check_reads_every_block_whatever_the_table_holds` and `every_validator_rereads_after_a_planned_stop_and_after_each_set_change`
 cover the two layers.
 
 **Cost.** After each planned stop and set change, BFT mode lasts until the slowest validator has read its ledger: about 50 s for 100 million records. A set

@@ -42,5 +42,7 @@ stop that would have to wait over 10 s for it, costs a rebuild of the indexes at
 
 - **Open:** a chain state or a stream state that the key's holder forged before the copy gets the new MAC. Checking those needs a replay of all blocks beside the open ledger.
   `replace-storage-secret` rebuilds them. `registry_that_the_retired_key_has_forged_is_rebuilt` is an expected failure.
+- **Open:** converting a closed vote log loads all its batches, like K236. `key_rotation_loads_no_batch_of_a_sealed_set` is restored with its bound, as an expected
+  failure: uncommitted batches now outlive their set, so a fix must copy them in parts. A rotation of a running voter does not take this path.
 - A rotation under 0.4.0 has left a file in which the current key wraps the old secret. No local state can tell a genuine one from one that was put back, so only another rotation ends that.
 - While `validator.key` holds the retired key, a start accepts a vote log of its secret, because a crash leaves the same files.
