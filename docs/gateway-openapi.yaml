@@ -285,11 +285,19 @@ components:
     StreamPage:
       type: object
       additionalProperties: false
-      required: [name, stream_id, version, writers, records, has_more]
+      required: [name, stream_id, version, writers, pending_reassignment, records, has_more]
       properties:
         name: { type: string }
         stream_id: { type: string }
         version: { $ref: "#/components/schemas/Version" }
         writers: { oneOf: [{ $ref: "#/components/schemas/Writers" }, { type: "null" }] }
+        pending_reassignment:
+          description: Not null if a quorum has given the stream to `writers` after its last record
+          type: [object, "null"]
+          additionalProperties: false
+          required: [position, previous_writers]
+          properties:
+            position: { description: That of the last approval, type: integer }
+            previous_writers: { $ref: "#/components/schemas/Writers" }
         records: { type: array, items: { $ref: "#/components/schemas/Entry" } }
         has_more: { description: "If true, continue with the first record's position as before_position", type: boolean }

@@ -214,13 +214,22 @@ paths:
                         entry: { $ref: "#/components/schemas/Entry" }
                         merkle_path: { $ref: "#/components/schemas/Proof" }
                   receipt_signature: { $ref: "#/components/schemas/Signature" }
+                  reassignment_receipt:
+                    description: Only for a stream. Its last reassignment, as in the stream proofs of `docs/formats.md`.
+                    type: object
+                    required: [body, signer, signature]
+                    properties:
+                      body: { type: object, additionalProperties: true, required: [stream_id, end, last] }
+                      signer: { $ref: "#/components/schemas/Hex32" }
+                      signature: { $ref: "#/components/schemas/Signature" }
         default: { $ref: "#/components/responses/Error" }
   /v1/streams/{stream_id}:
     get:
       operationId: GetStream
       summary: List the last records of one stream before a position
       description: |
-        `docs/formats.md` derives the id from the name. Take the highest version among f + 1 validators' answers.
+        `docs/formats.md` derives the id from the name. Take the highest version among f + 1 validators' answers,
+        and the reassignment that f + 1 validators report.
         For the preceding page, pass the first position of this one as `end_position`.
       parameters:
         - $ref: "#/components/parameters/RecentHead"

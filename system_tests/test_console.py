@@ -12,6 +12,7 @@ import pytest
 from playwright.sync_api import Browser, Page, Route, ViewportSize, expect, sync_playwright
 
 from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
+from system_tests.test_reassignment import reassign_new_stream
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=1</script>'
 PHONE_VIEWPORT = ViewportSize(width=390, height=700)
@@ -320,6 +321,12 @@ def test_search_explains_invalid_and_absent_values(page: Page) -> None:
         expect(page.locator("#entries-note")).to_contain_text(expected_note)
     page.goto(page.url.split("?")[0] + "?field=trade&text=LC-1&start=-1")
     expect(page.locator("#entries-note")).to_contain_text("Expected a position as `start`")
+
+
+def test_a_stream_search_shows_a_pending_reassignment(devnet: Devnet, page: Page) -> None:
+    reassign_new_stream(devnet, "BL-1")
+    search_entries(page, "stream", "BL-1")
+    expect(page.locator("#entries-note")).to_contain_text("from member-0 to member-2")
 
 
 def test_policy_blocks_markup_injection(page: Page) -> None:

@@ -68,7 +68,14 @@ from kiravale.stream import (
     AppliedUpdates,
     EnvelopeUpdate,
     StreamCondition,
+    StreamGrant,
     StreamRejection,
+)
+from kiravale.stream_proof import (
+    REASSIGNMENT_TAG,
+    Reassignment,
+    ReassignmentClaim,
+    ReassignmentReceipt,
 )
 
 #: The path of a vector without its suffix, and its content.
@@ -533,7 +540,43 @@ def generate_streams() -> Vectors:
     receipts = (sign_search("v0", 4), sign_search("v3", 4))
     history = StreamProof(1, "invoice", record.head, (record,), receipts, ())
     absence = replace(history, entries=(), receipts=(sign_search("v0"), sign_search("v1")))
+
+    def prove_reassignment(
+        *lasts: Reassignment | None, claimed_id: bytes = stream_id, end: int = 7
+    ) -> StreamProof:
+        claims = (ReassignmentClaim(claimed_id, end, last) for last in lasts)
+        signed = (
+            ReassignmentReceipt(
+                it, get_public_key(name), sign_statement(name, REASSIGNMENT_TAG, it)
+            )
+            for name, it in zip(("v0", "v3"), claims, strict=False)
+        )
+        return replace(history, version=2, reassignment_receipts=tuple(signed))
+
+    pending = Reassignment(StreamGrant(1, (2,)), 6)
+    earlier, later = replace(pending, position=3), replace(pending, position=7)
+    stale = replace(pending, grant=StreamGrant(2, (2,)))
+    reassigned = prove_reassignment(pending, pending)
+    denials = (
+        replace(it, body=replace(it.body, last=None)) for it in reassigned.reassignment_receipts
+    )
     yield from {
+        "valid/stream-proof-no-reassignment": prove_reassignment(None, None),
+        "valid/stream-proof-pending-reassignment": reassigned,
+        "valid/stream-proof-recorded-reassignment": prove_reassignment(earlier, earlier),
+        "valid/stream-proof-stale-reassignment": prove_reassignment(stale, stale),
+        "invalid/stream-proof-reassignment-removed": prove_reassignment(),
+        "invalid/stream-proof-reassignment-one-signer": prove_reassignment(None),
+        "invalid/stream-proof-reassignment-two-claims": prove_reassignment(None, pending),
+        "invalid/stream-proof-reassignment-after-head": prove_reassignment(later, later),
+        "invalid/stream-proof-reassignment-other-end": prove_reassignment(None, None, end=5),
+        "invalid/stream-proof-reassignment-other-stream": prove_reassignment(
+            None, None, claimed_id=bytes(32)
+        ),
+        "invalid/stream-proof-reassignment-edited": replace(
+            reassigned, reassignment_receipts=tuple(denials)
+        ),
+        "invalid/stream-proof-reassignment-in-version-1": replace(reassigned, version=1),
         "valid/stream-record": record,
         "valid/stream-rejection": rejection,
         "valid/stream-proof": history,

@@ -1,11 +1,16 @@
 //! Reads of a stream. Certificates prove its versions, and f + 1 receipts prove which is the last.
 
+mod reassignment;
+
 use std::sync::Arc;
 
 use futures::future::join_all;
 use kiravale_proto::{MAX_TIMELINE_ENTRY_COUNT, v1};
 use kiravale_types::receipt::SignedReceipt;
-use kiravale_types::stream::{StreamError, StreamId, StreamKey, StreamProof, Writers};
+use kiravale_types::stream::{
+    PendingReassignment, ReassignmentReceipt, StreamError, StreamId, StreamKey, StreamProof,
+    Writers,
+};
 use kiravale_types::{CertifiedHead, CommitCertificate, Committee, Entry, Position};
 use parking_lot::Mutex;
 
@@ -24,10 +29,26 @@ pub struct StreamStatus {
     pub version: u64,
     /// The members that may update it, or `None` if it does not exist.
     pub writers: Option<Writers>,
+    /// Present if a quorum has given the stream to `writers` after its last record.
+    pub pending_reassignment: Option<PendingReassignment>,
     /// The record that made `version`.
     pub last_record: Option<CommitCertificate>,
     /// The head, or `None` at height 0.
     pub head: Option<Arc<CertifiedHead>>,
+}
+
+/// The statements of validators that prove a [`StreamStatus`].
+struct StreamReceipts {
+    searches: Vec<SignedReceipt>,
+    reassignments: Vec<ReassignmentReceipt>,
+}
+
+/// The last record of a stream, and the answers of f + 1 validators that name it.
+struct LastRecord {
+    record: Option<CommitCertificate>,
+    searches: Vec<SignedReceipt>,
+    /// `None` stands for a validator of release 0.4.0.
+    reassignments: Vec<Option<ReassignmentReceipt>>,
 }
 
 impl Client {
@@ -49,11 +70,12 @@ impl Client {
         }
         entries.reverse();
         let proof = StreamProof {
-            version: StreamProof::VERSION,
+            version: if receipts.reassignments.is_empty() { 1 } else { StreamProof::VERSION },
             name: name.to_owned(),
             head: status.head.clone(),
             entries,
-            receipts,
+            receipts: receipts.searches,
+            reassignment_receipts: receipts.reassignments,
             set_changes: self.get_consortium().get_committee().get_changes_after(0),
         };
         Ok((status, proof))
@@ -87,20 +109,35 @@ impl Client {
     async fn read_stream_status(
         &self,
         name: &str,
-    ) -> Result<(StreamStatus, Vec<SignedReceipt>), Error> {
+    ) -> Result<(StreamStatus, StreamReceipts), Error> {
         let reader = self.get_reader().clone();
         let id = self.resolve_member_names(|it| StreamKey::resolve_name(name, it)).await?.get_id();
-        let head = match reader.pool.identity.config.allow_stale {
+        let mut head = match reader.pool.identity.config.allow_stale {
             true => self.get_head().await?,
             false => self.get_latest_head().await?,
         };
-        let end = Position(head.as_ref().map_or(0, |head| head.header.entry_count));
-        let (last_record, receipts) = run_in_task(reader.read_last_record(id, end)).await?;
+        let (last_record, last_reassignment, receipts) = loop {
+            let end = Position(head.as_ref().map_or(0, |head| head.header.entry_count));
+            let LastRecord { record, searches, reassignments } =
+                run_in_task(reader.clone().read_last_record(id, end)).await?;
+            let (last, reassignments) =
+                run_in_task(self.clone().read_reassignment(id, end, reassignments)).await?;
+            if last.is_none_or(|it| it.position < end) {
+                break (record, last, StreamReceipts { searches, reassignments });
+            }
+            // Validators keep only the last reassignment, which is after `head`.
+            head = self.get_consortium().get_newest_head();
+        };
         let state = last_record.as_ref().and_then(|it| it.entry.find_stream_state(&id));
         let committee = self.get_consortium().get_committee();
         let version = state.map_or(0, |state| state.version.0);
-        let writers = state.map(|state| Writers::describe_set(&state.writers, &committee));
-        Ok((StreamStatus { id, version, writers, last_record, head }, receipts))
+        let (writers, pending_reassignment) =
+            state.map(|state| state.describe_writers(last_reassignment, &committee)).unzip();
+        let pending_reassignment = pending_reassignment.flatten();
+        Ok((
+            StreamStatus { id, version, writers, pending_reassignment, last_record, head },
+            receipts,
+        ))
     }
 }
 
@@ -113,6 +150,16 @@ impl ValidatorClient {
         end: Position,
         max_count: u32,
     ) -> Result<PageAnswer, Error> {
+        Ok(self.fetch_stream_page(id, end, max_count).await?.0)
+    }
+
+    /// Like [`Self::query_stream`], with the validator's claim about the last reassignment.
+    async fn fetch_stream_page(
+        &self,
+        id: StreamId,
+        end: Position,
+        max_count: u32,
+    ) -> Result<(PageAnswer, Option<ReassignmentReceipt>), Error> {
         let verifier = self.build_read_verifier();
         let message = v1::GetStreamRequest {
             stream_id: id.0.to_vec().into(),
@@ -122,7 +169,10 @@ impl ValidatorClient {
             allow_stale: true,
         };
         let response = self.call(|mut stub| async move { stub.get_stream(message).await }).await?;
-        verifier.verify_stream_page(response, id, end, max_count).await
+        let receipt_bytes = response.reassignment_receipt.clone();
+        let answer = verifier.verify_stream_page(response, id, end, max_count).await?;
+        let receipt = self.verify_reassignment(&receipt_bytes, id, &answer)?;
+        Ok((answer, receipt))
     }
 }
 
@@ -133,28 +183,31 @@ impl Reader {
         self: Arc<Self>,
         id: StreamId,
         end: Position,
-    ) -> Result<(Option<CommitCertificate>, Vec<SignedReceipt>), Error> {
+    ) -> Result<LastRecord, Error> {
         let mut last_record: Option<CommitCertificate> = None;
         loop {
             let (answers, known) = (&Mutex::new(Vec::new()), last_record.as_ref());
             let read = |client: ValidatorClient| async move {
-                let answer = client.query_stream(id, end, 1).await?;
+                let (answer, reassignment) = client.fetch_stream_page(id, end, 1).await?;
                 check_last_record(&client, &answer, known).await?;
-                answers.lock().push((client, answer));
+                answers.lock().push((client, answer, reassignment));
                 Ok(())
             };
             self.read_until_proven(read, |()| false).await?;
             let answers = std::mem::take(&mut *answers.lock());
-            let records = answers.iter().flat_map(|(_, answer)| &answer.timeline.entries);
+            let records = answers.iter().flat_map(|(_, answer, _)| &answer.timeline.entries);
             last_record = records.max_by_key(|record| record.entry.position).cloned();
             let checks = (answers.iter())
-                .map(|(client, answer)| check_last_record(client, answer, last_record.as_ref()));
+                .map(|(client, answer, _)| check_last_record(client, answer, last_record.as_ref()));
             if join_all(Vec::from_iter(checks)).await.iter().all(Result::is_ok) {
                 let committee = self.pool.identity.consortium.get_committee();
-                let receipts = answers.into_iter().map(|(_, answer)| answer.receipt.receipt);
+                let receipts = answers
+                    .into_iter()
+                    .map(|(_, answer, reassignment)| (answer.receipt.receipt, reassignment));
                 // A replica's receipt does not count.
-                let receipts = receipts.filter(|it| committee.find_member(&it.signer).is_some());
-                return Ok((last_record, receipts.collect()));
+                let (searches, reassignments) =
+                    receipts.filter(|(it, _)| committee.find_member(&it.signer).is_some()).unzip();
+                return Ok(LastRecord { record: last_record, searches, reassignments });
             }
         }
     }

@@ -9,7 +9,7 @@ use axum::response::Response;
 use futures::TryStreamExt;
 use kiravale_client::record_file::parse_idempotency_key;
 use kiravale_client::{RequestOutcome, Writers};
-use kiravale_types::stream::StreamId;
+use kiravale_types::stream::{PendingReassignment, StreamId};
 use kiravale_types::{CommitCertificate, Position, RequestKey, check_trade_id};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,7 @@ struct StreamPage {
     stream_id: StreamId,
     version: u64,
     writers: Option<Writers>,
+    pending_reassignment: Option<PendingReassignment>,
     records: Vec<RecordView>,
     has_more: bool,
 }
@@ -159,6 +160,7 @@ pub(crate) async fn get_stream(
             stream_id: status.id,
             version: status.version,
             writers: status.writers,
+            pending_reassignment: status.pending_reassignment,
             has_more: first_entry.is_some_and(|it| it.find_previous_position(&status.id).is_some()),
             records: context.build_certified_views(certificates, query.certificate).await?,
         })

@@ -282,7 +282,10 @@ impl Client {
         self.spawn_read(responder, async move |client| {
             let status = client.get_stream(&name).await?;
             let head = status.head.as_ref().map(encode);
-            Ok((status.id.0.to_vec(), status.last_record.map(encode_certificate), head))
+            let reassignment = (status.pending_reassignment)
+                .map(|pending| (pending.position.0, format_json(&status.writers)));
+            let last_record = status.last_record.map(encode_certificate);
+            Ok((status.id.0.to_vec(), last_record, head, reassignment))
         })
     }
 

@@ -28,7 +28,7 @@ from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
 from kiravale.stream import StreamUpdate
-from kiravale.stream_proof import StreamProof, StreamStatus
+from kiravale.stream_proof import PendingReassignment, StreamProof, StreamStatus
 from kiravale.subscription import AsyncSubscription, Subscription
 from kiravale.sync_client import Client
 
@@ -52,6 +52,7 @@ __all__ = [
     "ExpiredError",
     "FormatError",
     "KiravaleError",
+    "PendingReassignment",
     "PredecessorFailedError",
     "Record",
     "Replica",

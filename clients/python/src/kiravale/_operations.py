@@ -1,10 +1,11 @@
 """What both clients share: the native client, and the arguments and result of each of its calls."""
 
+import json
 import logging
 from collections.abc import Callable, Collection, Iterable
 from datetime import datetime
 from functools import partial
-from typing import Any, Final, Generic, NamedTuple, TypeVar
+from typing import Any, Final, Generic, NamedTuple, TypeVar, cast
 from uuid import UUID
 
 from kiravale import _native, _values
@@ -26,6 +27,7 @@ from kiravale.evidence import Evidence
 from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import EntryRange, SubscriptionUpdate, Timeline, ValidatorStatus
 from kiravale.signer import Signer
+from kiravale.stream import WriterNames
 from kiravale.stream_proof import StreamProof, StreamStatus, build_status
 
 T = TypeVar("T")
@@ -199,6 +201,7 @@ class Session:
                 it[0],
                 _values.decode_optional_certificate(it[1]),
                 _values.decode_optional_head(it[2]),
+                it[3] and (it[3][0], _parse_writers(it[3][1])),
             ),
         )
 
@@ -239,3 +242,8 @@ class Session:
             lambda it: SubscriptionUpdate(_values.decode_entries(it[0]), it[1]),
             _logger.warning,
         )
+
+
+def _parse_writers(text: str) -> WriterNames:
+    writers = json.loads(text)
+    return cast(WriterNames, writers if isinstance(writers, str) else tuple(writers))

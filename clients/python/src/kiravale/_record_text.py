@@ -1,5 +1,6 @@
 """Verified certificates and evidence as text, exactly as `kiravale verify` prints them."""
 
+from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
@@ -78,6 +79,7 @@ def format_stream(proof: StreamProof, status: StreamStatus, consortium: Consorti
         "stream_id": report["stream_id"],
         "version": status.version or "0 (the stream does not exist)",
         "writers": status.writers and _format_writers(status.writers),
+        "reassignment": _describe_reassignment(status),
         "as_of": f"height {report['head_height']}, {format_timestamp(report['head_timestamp'])}, "
         f"with {report['end_position']} entries",
     }
@@ -103,10 +105,21 @@ def summarize_stream(proof: StreamProof, status: StreamStatus) -> dict[str, Any]
         "stream_id": status.stream_id.hex(),
         "version": status.version,
         "writers": status.writers,
+        "pending_reassignment": status.pending_reassignment and asdict(status.pending_reassignment),
+        "is_reassignment_known": status.is_reassignment_known,
         "head_height": header.height if header else 0,
         "head_timestamp": header.timestamp if header else 0,
         "end_position": header.entry_count if header else 0,
     }
+
+
+def _describe_reassignment(status: StreamStatus) -> str | None:
+    if pending := status.pending_reassignment:
+        writers = _format_writers(pending.previous_writers)
+        return f"pending since position {pending.position}, from {writers}"
+    if status.version and not status.is_reassignment_known:
+        return "unknown: a proof of version 1 omits a pending one"
+    return None
 
 
 def _describe_streams(request: Request, consortium: Consortium) -> list[str]:

@@ -107,6 +107,14 @@ class AppliedUpdates:
     updates: tuple[AppliedUpdate, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class StreamGrant:
+    """The writers to which a quorum gives a stream, if it has `expected_version`."""
+
+    expected_version: U64 | None
+    writers: _WriterSet
+
+
 class StreamCondition(enum.IntEnum):
     VERSION = 0
     WRITER = 1

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use kiravale_client::{Consortium, EncryptionKey};
-use kiravale_types::stream::{StreamId, StreamProof, StreamUpdate, Writers};
+use kiravale_types::stream::{PendingReassignment, StreamId, StreamProof, StreamUpdate, Writers};
 use kiravale_types::{CommitCertificate, Committee, Height, Position, Timestamp};
 
 use super::connection::ConnectionArguments;
@@ -14,8 +14,8 @@ use crate::output::{OutputFile, escape_text, print_json, print_line};
 use crate::record::{format_kind, format_timestamp};
 
 pub const MAX_PROOF_BYTES: usize = 1 << 30;
-/// The start of every proof file that this command writes.
-pub const PROOF_PREFIX: &str = r#"{"version":1,"name":"#;
+/// The start of a proof file that this command writes, for each version.
+pub const PROOF_PREFIXES: [&str; 2] = [r#"{"version":1,"name":"#, r#"{"version":2,"name":"#];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Read only the last record
     #[arg(long, conflicts_with = "proof_output")]
     last: bool,
-    /// Print JSON: version, writers, and the certificates as entries
+    /// Print JSON: version, writers, pending_reassignment, and the certificates as entries
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -66,6 +66,9 @@ pub struct StreamReport<'a> {
     stream_id: StreamId,
     version: u64,
     writers: Option<Writers>,
+    pending_reassignment: Option<PendingReassignment>,
+    /// False for a proof of version 1, whose `writers` may have lost the stream.
+    is_reassignment_known: bool,
     head_height: Height,
     head_timestamp: Timestamp,
     end_position: Position,
@@ -96,7 +99,10 @@ pub async fn print_stream(arguments: &Arguments) -> Result<()> {
     };
     let header = status.head.map(|head| head.header);
     let committee = connection.get_consortium().get_committee();
-    StreamReport::new(name, status.id, header, &entries, connection.get_consortium(), &keys)
+    let report =
+        StreamReport::new(name, status.id, header, &entries, connection.get_consortium(), &keys);
+    let (writers, pending_reassignment) = (status.writers, status.pending_reassignment);
+    StreamReport { writers, pending_reassignment, is_reassignment_known: true, ..report }
         .print_report(&committee, arguments.json)
 }
 
@@ -111,7 +117,13 @@ pub fn verify_proof(
     let header = proof.head.as_ref().map(|head| head.header);
     let consortium =
         Consortium::from_committee(consortium.get_genesis().clone(), stream.committee.clone());
-    StreamReport::new(&proof.name, stream.id, header, &proof.entries, &consortium, keys)
+    let report =
+        StreamReport::new(&proof.name, stream.id, header, &proof.entries, &consortium, keys);
+    let (writers, pending) = (stream.state)
+        .map(|state| state.describe_writers(stream.last_reassignment, &stream.committee))
+        .unzip();
+    let (pending_reassignment, is_reassignment_known) = (pending.flatten(), proof.version > 1);
+    StreamReport { writers, pending_reassignment, is_reassignment_known, ..report }
         .print_report(&stream.committee, is_json)
 }
 
@@ -142,6 +154,7 @@ impl UpdateArguments {
 }
 
 impl<'a> StreamReport<'a> {
+    /// Returns a report without the writers, which `entries` alone do not determine.
     fn new(
         name: &'a str,
         stream_id: StreamId,
@@ -150,13 +163,14 @@ impl<'a> StreamReport<'a> {
         consortium: &Consortium,
         keys: &[EncryptionKey],
     ) -> Self {
-        let committee = &consortium.get_committee();
         let state = entries.last().and_then(|last| last.entry.find_stream_state(&stream_id));
         Self {
             name,
             stream_id,
             version: state.map_or(0, |state| state.version.0),
-            writers: state.map(|state| Writers::describe_set(&state.writers, committee)),
+            writers: None,
+            pending_reassignment: None,
+            is_reassignment_known: false,
             head_height: header.map_or(Height(0), |header| header.height),
             head_timestamp: header.map_or(Timestamp(0), |header| header.timestamp),
             end_position: Position(header.map_or(0, |header| header.entry_count)),
@@ -178,6 +192,17 @@ impl<'a> StreamReport<'a> {
             Some(writers) => {
                 print_line(format_args!("version       {}", self.version))?;
                 print_line(format_args!("writers       {}", escape_text(&writers.to_string())))?;
+                if let Some(PendingReassignment { position, previous_writers }) =
+                    &self.pending_reassignment
+                {
+                    let writers = previous_writers.to_string();
+                    print_line(format_args!(
+                        "reassignment  pending since position {position}, from {}",
+                        escape_text(&writers)
+                    ))?;
+                } else if !self.is_reassignment_known {
+                    print_line("reassignment  unknown: a proof of version 1 omits a pending one")?;
+                }
             }
         }
         print_line(format_args!(

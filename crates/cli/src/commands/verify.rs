@@ -16,7 +16,7 @@ use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::GenesisArgument;
-use super::stream::{MAX_PROOF_BYTES, PROOF_PREFIX, verify_proof};
+use super::stream::{MAX_PROOF_BYTES, PROOF_PREFIXES, verify_proof};
 use crate::attachment::SaltArgument;
 use crate::output::{escape_text, print_json, print_line};
 use crate::record::RecordArguments;
@@ -146,10 +146,10 @@ pub(super) fn describe_server(key: &PublicKey, committee: &Committee) -> String 
 
 /// Only a stream proof, as `kiravale stream` writes it, may exceed the limit of other files.
 fn read_document(path: &Path) -> Result<Document> {
-    let mut prefix = [0; PROOF_PREFIX.len()];
+    let mut prefix = [0; PROOF_PREFIXES[0].len()];
     let is_large_proof = path.metadata().is_ok_and(|it| it.len() > MAX_TEXT_FILE_BYTES as u64)
         && File::open(path).and_then(|file| file.read_exact_at(&mut prefix, 0)).is_ok()
-        && prefix == PROOF_PREFIX.as_bytes();
+        && PROOF_PREFIXES.iter().any(|it| prefix == it.as_bytes());
     Ok(match is_large_proof {
         true => Document::StreamProof(parse_large_text_file(path, MAX_PROOF_BYTES, parse_json)?),
         false => parse_text_file(path, parse_document)?,

@@ -152,6 +152,7 @@ impl Target for ResponseTarget {
             end_position: absent.end.0,
             positions: positions.iter().map(|position| position.0).collect(),
             entries: trade.iter().map(encode_certificate).collect(),
+            reassignment_receipt: Default::default(),
             receipt_signature: sign_receipt(ServedContent::Search(ServedSearch {
                 query: SearchQuery::Trade(stored.entry.request.get_trade_id().to_owned()),
                 start: POSITION,

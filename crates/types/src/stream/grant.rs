@@ -1,14 +1,17 @@
 //! The reassignment of a stream by a quorum.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{AppliedUpdate, EnvelopeUpdate, StreamCondition, StreamState, WriterSet};
 use crate::{MemberId, Position, StreamVersion};
 
 /// After the last approval, the next record of an existing stream must set `writers`. So the
 /// reassignment is a version with an ordinary record, which every proof of the stream shows.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
 pub struct StreamGrant {
     /// If present, the version that the stream must have at the last approval.
     pub expected_version: Option<StreamVersion>,
@@ -22,6 +25,11 @@ impl StreamGrant {
         self.expected_version.is_none_or(|version| version == state.version)
     }
 
+    /// Returns whether the grant decides the next update of a stream in `state`.
+    pub fn is_pending(&self, approval_position: Position, state: &StreamState) -> bool {
+        state.last_position < approval_position && self.matches_state(state)
+    }
+
     /// Like [`EnvelopeUpdate::check_conditions`], for a stream with this grant.
     pub fn check_conditions(
         &self,
@@ -30,10 +38,7 @@ impl StreamGrant {
         writer: MemberId,
         state: Option<&StreamState>,
     ) -> Result<AppliedUpdate, StreamCondition> {
-        let is_affected = |state: &&StreamState| {
-            state.last_position < approval_position && self.matches_state(state)
-        };
-        let Some(state) = state.filter(is_affected) else {
+        let Some(state) = state.filter(|state| self.is_pending(approval_position, state)) else {
             return update.check_conditions(writer, state);
         };
         let is_granted = update.next_writers == Some(self.writers)

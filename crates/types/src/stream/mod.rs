@@ -7,6 +7,7 @@ mod grant;
 mod name;
 mod outcome;
 mod proof;
+mod reassignment;
 mod update;
 mod writers;
 
@@ -16,6 +17,7 @@ pub use outcome::{
     AppliedUpdate, AppliedUpdates, StreamCondition, StreamOutcome, StreamRejection, StreamState,
 };
 pub use proof::{StreamProof, StreamProofError, VerifiedStream};
+pub use reassignment::{PendingReassignment, Reassignment, ReassignmentClaim, ReassignmentReceipt};
 pub use update::{EnvelopeUpdate, StreamId};
 pub(crate) use update::{NAME_PROOF_DOMAIN, encode_name_statement, read_updates};
 pub use writers::{MemberList, WriterSet};
@@ -31,6 +33,8 @@ pub enum StreamError {
     Name(TradeIdError),
     #[error("stream name {0:?} starts with @, expected @MEMBER/NAME with the name of a member")]
     Owner(Box<str>),
+    #[error("the stream name fits several members, so put its owner in double quotes, as in {0}")]
+    AmbiguousOwner(Box<str>),
     #[error("writer {0:?} is not the name of a member")]
     UnknownWriter(Box<str>),
     #[error("expected 1 to {MAX_STREAM_WRITER_COUNT} distinct writers")]

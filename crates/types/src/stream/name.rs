@@ -1,5 +1,6 @@
 //! Streams and writers as users name them. The ledger holds no stream name.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fmt;
 use std::str::FromStr;
@@ -206,12 +207,37 @@ fn split_name<'a>(
 ) -> Result<(Option<MemberId>, &'a str), StreamError> {
     let (owner, name) = match text.strip_prefix('@') {
         None => (None, text),
-        // A member's name may contain a slash. With the lowest id, a later member changes no meaning.
-        Some(path) => (committee.iter_sets().flat_map(Committee::get_validators))
-            .filter_map(|it| Some((Some(it.id), path.strip_prefix(&it.name)?.strip_prefix('/')?)))
-            .min()
-            .ok_or_else(|| StreamError::Owner(text.into()))?,
+        Some(path) => match Vec::from_iter(list_owners(path, committee))[..] {
+            [] => split_quoted_owner(path, committee)
+                .ok_or_else(|| StreamError::Owner(text.into()))?,
+            [(id, _, name)] => (Some(id), name),
+            [(_, owner, name), ..] => {
+                return Err(StreamError::AmbiguousOwner(format!("@\"{owner}\"/{name}").into()));
+            }
+        },
     };
     check_trade_id(name).map_err(StreamError::Name)?;
     Ok((owner, name))
+}
+
+/// Returns each way to read `path` as `MEMBER/NAME`. On a ledger of an earlier release there can be several.
+fn list_owners<'a, 'b>(
+    path: &'a str,
+    committee: &'b Committee,
+) -> BTreeSet<(MemberId, &'b str, &'a str)> {
+    (committee.iter_sets().flat_map(Committee::get_validators))
+        .filter_map(|it| Some((it.id, &*it.name, path.strip_prefix(&it.name)?.strip_prefix('/')?)))
+        .collect()
+}
+
+/// Reads `path` as `"MEMBER"/NAME`. Only an ambiguous name has that form, so no stream has two names.
+fn split_quoted_owner<'a>(
+    path: &'a str,
+    committee: &Committee,
+) -> Option<(Option<MemberId>, &'a str)> {
+    committee.iter_sets().flat_map(Committee::get_validators).find_map(|member| {
+        let name = path.strip_prefix('"')?.strip_prefix(&member.name)?.strip_prefix("\"/")?;
+        let owner_count = list_owners(&format!("{}/{name}", member.name), committee).len();
+        (owner_count > 1).then_some((Some(member.id), name))
+    })
 }

@@ -12,8 +12,8 @@ use kiravale_types::stream::{
     StreamRejection, StreamUpdate, Writers,
 };
 use kiravale_types::{
-    Digest, EntryKind, Envelope, Height, MemberId, Position, Request, RequestContent, RequestError,
-    RequestId, SignatureBatch, StreamVersion, TradeIdError,
+    Committee, Digest, EntryKind, Envelope, Height, MemberId, Position, Request, RequestContent,
+    RequestError, RequestId, SignatureBatch, StreamVersion, TradeIdError,
 };
 
 use crate::support::CONSORTIUM;
@@ -138,6 +138,26 @@ fn names_that_look_alike_or_have_no_owner_are_refused() {
     assert_eq!(resolve_name("@member-0/"), Err(StreamError::Name(TradeIdError::Length(0))));
     let error = StreamError::Name(TradeIdError::Character('\u{200b}'));
     assert_eq!(resolve_name("a\u{200b}"), Err(error));
+}
+
+#[test]
+fn a_name_that_fits_two_members_needs_a_quoted_owner() {
+    let mut genesis = CONSORTIUM.genesis.clone();
+    genesis.members[1].name = "member-0/UK".to_owned();
+    genesis.validate().unwrap();
+    let committee = Committee::new(&genesis);
+    let resolve_name = |name| StreamKey::resolve_name(name, &committee).map(|key| key.get_id());
+    let error = StreamError::AmbiguousOwner(r#"@"member-0"/UK/a"#.into());
+    assert_eq!(resolve_name("@member-0/UK/a"), Err(error));
+    for (text, owner, name) in [
+        (r#"@"member-0"/UK/a"#, 0, "UK/a"),
+        (r#"@"member-0/UK"/a"#, 1, "a"),
+        ("@member-0/US/a", 0, "US/a"),
+    ] {
+        let key = StreamKey::derive(committee.get_ledger_id(), Some(MemberId(owner)), name);
+        assert_eq!(resolve_name(text), Ok(key.get_id()));
+    }
+    assert!(matches!(resolve_name(r#"@"member-0"/US/a"#), Err(StreamError::Owner(_))));
 }
 
 #[test]

@@ -43,6 +43,8 @@ struct EntryPage {
     entries: Vec<EntryRow>,
     /// The start of the next page, if there is one.
     next_start: Option<Position>,
+    /// The pending reassignment of the stream that the page lists.
+    reassignment: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -181,6 +183,10 @@ async fn search_stream(
     let previous = entries.last().and_then(|oldest| oldest.find_previous_position(&stream.id));
     let mut page = console.build_page(entries).await?;
     page.next_start = previous.map(Position::next);
+    page.reassignment = stream.pending_reassignment.zip(stream.writers).map(|(pending, writers)| {
+        let (previous_writers, position) = (pending.previous_writers, pending.position);
+        format!("A quorum reassigned the stream from {previous_writers} to {writers} at position {position}")
+    });
     Ok(page)
 }
 
@@ -277,7 +283,7 @@ impl Console {
     async fn build_page(&self, entries: Vec<Entry>) -> Result<Json<EntryPage>, ConsoleError> {
         self.wait_for_read(self.connection.client.fetch_members(&entries)).await?;
         let entries = entries.iter().map(|entry| self.build_row(entry)).collect();
-        Ok(Json(EntryPage { entries, next_start: None }))
+        Ok(Json(EntryPage { entries, next_start: None, reassignment: None }))
     }
 
     fn describe_evidence(&self, entry: &Entry) -> Option<String> {

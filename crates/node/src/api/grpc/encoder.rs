@@ -126,6 +126,7 @@ impl ResponseEncoder {
                 .map(|(entry, served)| encode_entry(entry, &served.merkle_path))
                 .collect(),
             receipt_signature: encode_signature(response),
+            reassignment_receipt: Default::default(),
         }
     }
 

@@ -155,8 +155,11 @@ impl Ledger for GrpcService {
         let read = ReadCall { allow_stale: *allow_stale, ..decode_read_call(&call, recent_head)? };
         let id = kiravale_types::stream::StreamId::try_from(&stream_id[..]);
         let id = id.map_err(|error| build_argument_status(format!("stream_id: {error}")))?;
-        let page = self.0.get_stream(read, id, end_position.map(Position), *max_count).await?;
-        Ok(Response::new(ResponseEncoder::default().encode_timeline(&page)))
+        let (page, receipt) =
+            self.0.get_stream(read, id, end_position.map(Position), *max_count).await?;
+        let reassignment_receipt = kiravale_types::encoding::encode(&receipt).into();
+        let page = ResponseEncoder::default().encode_timeline(&page);
+        Ok(Response::new(v1::Timeline { reassignment_receipt, ..page }))
     }
 
     async fn get_latest_head(

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::ValidatorStatus;
 use kiravale_proto::PayloadFilter;
 use kiravale_types::receipt::SearchQuery;
-use kiravale_types::stream::{StreamId, StreamOutcome};
+use kiravale_types::stream::{ReassignmentReceipt, StreamId, StreamOutcome};
 use kiravale_types::{
     CertifiedHead, Digest, Entry, EntryKind, Envelope, Height, Position, PublicKey, RequestId,
     RequestKey, Signature, Timestamp,
@@ -136,6 +136,8 @@ struct TimelineJson {
     entries: Vec<ProvenEntry>,
     members: BTreeMap<PublicKey, String>,
     receipt_signature: Signature,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reassignment_receipt: Option<ReassignmentReceipt>,
 }
 
 #[derive(Serialize)]
@@ -220,7 +222,7 @@ pub(super) async fn get_timeline(
     };
     let query = TimelineQuery { query, start, end, known_positions: Vec::new() };
     let response = handlers.get_timeline(call, query).await?;
-    Ok(build_timeline_response(&handlers, response).await)
+    Ok(build_timeline_response(&handlers, response, None).await)
 }
 
 pub(super) async fn get_stream(
@@ -231,11 +233,15 @@ pub(super) async fn get_stream(
 ) -> Result<Response, HttpError> {
     let StreamParameters { end_position, max_count, allow_stale } = parameters?.0;
     let call = ReadCall { allow_stale, ..call };
-    let response = handlers.get_stream(call, id?.0, end_position, max_count).await?;
-    Ok(build_timeline_response(&handlers, response).await)
+    let (response, receipt) = handlers.get_stream(call, id?.0, end_position, max_count).await?;
+    Ok(build_timeline_response(&handlers, response, Some(receipt)).await)
 }
 
-async fn build_timeline_response(handlers: &Handlers, response: ReadResponse) -> Response {
+async fn build_timeline_response(
+    handlers: &Handlers,
+    response: ReadResponse,
+    reassignment_receipt: Option<ReassignmentReceipt>,
+) -> Response {
     let search = response.get_search().expect("a timeline is a search");
     let entries = response.entries.iter().zip(&search.entries).map(|(entry, served)| ProvenEntry {
         entry: entry.clone(),
@@ -247,6 +253,7 @@ async fn build_timeline_response(handlers: &Handlers, response: ReadResponse) ->
         members: list_members(handlers, &response),
         entries: entries.collect(),
         receipt_signature: response.receipt.signature,
+        reassignment_receipt,
     };
     build_large_response(timeline).await
 }

@@ -7,7 +7,7 @@ use kiravale_ledger::{LedgerReader, RequestIndex};
 use kiravale_proto::{MAX_TIMELINE_BYTES, MAX_TIMELINE_ENTRY_COUNT};
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::receipt::{SearchQuery, ServedContent, ServedEntry, ServedSearch};
-use kiravale_types::stream::StreamId;
+use kiravale_types::stream::{Reassignment, ReassignmentClaim, ReassignmentReceipt, StreamId};
 use kiravale_types::{CertifiedHead, CommitCertificate, Position};
 
 use super::{Handlers, ReadCall, ReadError, ReadResponse, Reading, Requester};
@@ -17,8 +17,29 @@ use super::{Handlers, ReadCall, ReadError, ReadResponse, Reading, Requester};
 const MAX_SKIPPED_BYTES: u64 = 48 << 20;
 
 impl Handlers {
-    /// Lists the last `max_count` records of the stream `id` before `end`, or fewer if the page is full.
+    /// Returns [`Self::list_stream_records`], and the last reassignment of the stream.
     pub(in crate::api) async fn get_stream(
+        &self,
+        call: ReadCall,
+        id: StreamId,
+        end: Option<Position>,
+        max_count: u32,
+    ) -> Result<(ReadResponse, ReassignmentReceipt), ReadError> {
+        let page = self.list_stream_records(call, id, end, max_count).await?;
+        let end = page.get_search().expect("a page is a search").end;
+        let state = self.context.ledger.get_chain_state();
+        if state.header.entry_count < end.0 {
+            return Err(ReadError::Behind);
+        }
+        let last = Reassignment::find_last(&state.registry, &id);
+        self.check_read_access(call.caller)?;
+        let key = &self.context.get_membership().key;
+        let claim = ReassignmentClaim { stream_id: id, end, last };
+        Ok((page, claim.sign_claim(&self.context.ledger_id, key)))
+    }
+
+    /// Lists the last `max_count` records of the stream `id` before `end`, or fewer if the page is full.
+    async fn list_stream_records(
         &self,
         call: ReadCall,
         id: StreamId,

@@ -9,8 +9,10 @@ use futures::{StreamExt, TryStreamExt};
 use kiravale_client::{Client, Consortium, Error, Record, RequestOutcome};
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
+use kiravale_types::encoding::{decode, encode};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::stream::{ReassignmentClaim, ReassignmentReceipt};
 use kiravale_types::{EntryKind, Position, PublicKey, RequestId, ValidatorIndex};
 use parking_lot::Mutex;
 use tonic::{Request, Response, Result, Streaming};
@@ -43,6 +45,10 @@ pub enum Tampering {
     EarlyEnd,
     /// Answers a look-up with the record that the member of this key has for the id.
     OtherClient(PublicKey),
+    /// Signs that a stream has no reassignment.
+    ReassignmentDenial,
+    /// Sends no reassignment receipt, as release 0.4.0.
+    ReassignmentOmission,
 }
 
 impl Tampering {
@@ -57,6 +63,8 @@ impl Tampering {
             | Self::Filter
             | Self::EarlyEnd
             | Self::SharedHashCount
+            | Self::ReassignmentDenial
+            | Self::ReassignmentOmission
             | Self::OtherClient(_) => return,
         };
         let mut bytes = field.to_vec();
@@ -200,7 +208,19 @@ impl Ledger for LyingService {
         &self,
         call: Request<v1::GetStreamRequest>,
     ) -> Result<Response<v1::Timeline>> {
-        self.honest.get_stream(call).await
+        let mut page = self.honest.get_stream(call).await?.into_inner();
+        match self.get_tampering() {
+            Some(Tampering::ReassignmentDenial) => {
+                let receipt: ReassignmentReceipt = decode(&page.reassignment_receipt).unwrap();
+                let (claim, context) =
+                    (ReassignmentClaim { last: None, ..receipt.body }, &self.honest.0.context);
+                let receipt = claim.sign_claim(&context.ledger_id, &context.get_membership().key);
+                page.reassignment_receipt = encode(&receipt).into();
+            }
+            Some(Tampering::ReassignmentOmission) => page.reassignment_receipt.clear(),
+            _ => {}
+        }
+        Ok(Response::new(page))
     }
 
     async fn get_latest_head(

@@ -18,6 +18,7 @@ mod outdated_ledger;
 mod pipeline_programs;
 mod pipelines;
 mod reads;
+mod reassignments;
 mod receipts;
 mod shared_connections;
 mod streams;

@@ -126,7 +126,7 @@ async function fetchResults({ field, text, starts }) {
   view.nextStart = page.next_start ?? null;
   view.hasFailed = page.error instanceof TransientError;
   view.readTime = startTime.toISOString().slice(0, 19).replace("T", " ");
-  renderTable(view.title, page.error?.message ?? describePage(page.entries), page.entries);
+  renderTable(view.title, page.error?.message ?? [page.reassignment, describePage(page.entries)].filter(Boolean).join(". "), page.entries);
 }
 
 function describePage(entries) {
