@@ -1,0 +1,11 @@
+# K842: a search by request id hides a rejection behind another member's record (open)
+
+**Found by** a model-made test of release 0.4.0.
+
+**Symptom.** Two members use one request id, and one is rejected. The console and an auditor's `get` show only the record.
+
+**Cause.** `sort_records` in `crates/client/src/members.rs` drops rejections.
+
+**Fix.** None yet.
+
+**Test.** `test_an_auditor_finds_the_record_and_the_rejection_of_one_id` in `system_tests/test_rejections.py`. It is an expected failure.

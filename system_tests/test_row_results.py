@@ -1,0 +1,206 @@
+"""The result of each row of `submit --file`, against the ledger."""
+
+import hashlib
+import json
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+from uuid import UUID, uuid4
+
+from system_tests.expected_failures import mark_open_bug, require_promise
+from system_tests.gateway import find_free_port
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from system_tests.test_keys import PIN, build_uri
+
+Row = dict[str, Any]
+
+
+def build_row(trade_id: str, payload: str = "x", **fields: Any) -> Row:
+    row = {"kind": "payment_release", "trade_id": trade_id, "payload": payload}
+    return row | {"request_id": str(uuid4())} | fields
+
+
+def write_rows(devnet: Devnet, rows: list[Row]) -> Path:
+    path = devnet.working_directory / f"{uuid4()}.jsonl"
+    path.write_text("\n".join(map(json.dumps, rows)))
+    return path
+
+
+def submit_rows(
+    devnet: Devnet, rows: list[Row], *options: str
+) -> tuple[subprocess.CompletedProcess[str], list[Row]]:
+    """Returns the process, with any exit status, and its results in the order of `rows`."""
+    path = write_rows(devnet, rows)
+    results_path = path.with_suffix(".results")
+    process = subprocess.run(
+        [EXECUTABLE, "submit", f"--file={path}", f"--results-output={results_path}", *options],
+        cwd=devnet.working_directory,
+        env=devnet.environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+    )
+    lines = results_path.read_text().splitlines() if results_path.exists() else []
+    return process, sorted(map(json.loads, lines), key=lambda it: int(it["line"]))
+
+
+def read_positions(devnet: Devnet) -> dict[str, int]:
+    """Returns the position of each record by its request id, after a further commit."""
+    devnet.submit_record("LC-probe", "x")
+    entries = map(json.loads, devnet.run_command("kiravale", "export").splitlines())
+    return {it["request_id"]: it["position"] for it in entries if it["kind"] != "rejection"}
+
+
+def convert_line_ends(rows: list[Row]) -> list[Row]:
+    return [row | {"payload": row["payload"].replace("\n", "\r\n")} for row in rows]
+
+
+def build_updates(name: str, count: int) -> list[Row]:
+    return [build_row(name, "a\nb", stream=name, expected_version=it) for it in range(count)]
+
+
+def test_rows_behind_a_converted_stream_row_have_true_results(devnet: Devnet) -> None:
+    trades = [build_updates(f"K839-{index}", 2) for index in range(10)]
+    assert submit_rows(devnet, [row for it in trades for row in it])[0].returncode == 0
+    trades = [[it[0], *convert_line_ends(it[1:]), build_row(it[0]["trade_id"])] for it in trades]
+    rows = [row for it in trades for row in it]
+    process, results = submit_rows(devnet, rows)
+    positions = read_positions(devnet)
+    assert len(results) == len(rows), process
+    assert [it["position"] for it in results] == [positions.get(it["request_id"]) for it in rows]
+
+
+@mark_open_bug("K844")
+def test_an_import_with_streams_is_finished_from_a_crlf_copy(devnet: Devnet) -> None:
+    rows = build_updates("K844", 20)
+    assert submit_rows(devnet, rows[:10])[0].returncode == 0
+    process, _ = submit_rows(devnet, convert_line_ends(rows))
+    require_promise(process.returncode == 0, process.stderr)
+    assert devnet.run_json_command("stream", "K844", "--last")["version"] == len(rows)
+
+
+@mark_open_bug("K845")
+def test_a_conflict_with_a_rejection_does_not_end_the_file(devnet: Devnet) -> None:
+    rejected = build_row("K845", stream="K845", expected_version=7)
+    assert submit_rows(devnet, [rejected])[0].returncode == 5
+    others = [build_row(f"K845-{index}") for index in range(900)]
+    conflicting = build_row("K845", request_id=rejected["request_id"])
+    process, _ = submit_rows(devnet, [conflicting, build_row("K845"), *others])
+    assert process.returncode == 1
+    positions = read_positions(devnet)
+    count = sum(row["request_id"] in positions for row in others)
+    is_named = "line 1:" in process.stderr
+    require_promise(is_named and count == len(others), f"{count} rows: {process.stderr}")
+
+
+@mark_open_bug("K846")
+def test_each_row_behind_a_conflicting_stream_row_has_a_true_result(devnet: Devnet) -> None:
+    original = build_row("K846", "USD 100", stream="K846")
+    assert submit_rows(devnet, [original])[0].returncode == 0
+    rows = [original | {"payload": "USD 100.00"}, build_row("K846")]
+    process, results = submit_rows(devnet, rows)
+    assert process.returncode == 1
+    position = read_positions(devnet).get(rows[1]["request_id"])
+    require_promise([it["position"] for it in results] == [None, position], f"{results=}")
+    assert position is not None or "line 2" in process.stderr
+
+
+def test_an_outcome_does_not_depend_on_the_distance_between_rows(devnet: Devnet) -> None:
+    outcomes = []
+    for distance in [0, 2000]:
+        name = f"K847-{distance}"
+        rows = [
+            build_row(name, stream=name, expected_version=0),
+            *(build_row(f"K847-other-{index}") for index in range(distance)),
+            build_row(f"{name}-rival", stream=name, expected_version=0),
+            build_row(name, stream=name, expected_version=1),
+        ]
+        process, results = submit_rows(devnet, rows)
+        assert process.returncode == 5, process
+        outcomes.append([results[index]["position"] is not None for index in [0, -2, -1]])
+    assert outcomes[0] == outcomes[1]
+
+
+@mark_open_bug("K848")
+def test_an_after_that_names_a_rejected_row_fails_only_its_row(devnet: Devnet) -> None:
+    rejected = build_row("K848", stream="K848", expected_version=7)
+    successors = [build_row(f"K848-{it}", after=rejected["request_id"]) for it in range(300)]
+    indirect = build_row("K848-indirect", after=successors[0]["request_id"])
+    rows = [rejected, *successors, indirect, build_row("K848-other")]
+    process, results = submit_rows(devnet, rows, "--timeout-s=20")
+    require_promise(process.returncode == 5, process.stderr)
+    assert [it["position"] is None for it in results] == [True] * (len(rows) - 1) + [False]
+
+
+@mark_open_bug("L1")
+def test_rows_that_release_0_3_0_imported_are_not_recorded_again(devnet: Devnet) -> None:
+    # That release derived the id from the kind, the trade id, the payload and a repetition count.
+    content = b"kiravale/row-id/v1\0\3\2L1x" + bytes(8)
+    digest = bytearray(hashlib.sha256(content).digest()[:16])
+    digest[6], digest[8] = digest[6] & 0x0F | 0x80, digest[8] & 0x3F | 0x80
+    row = build_row("L1", request_id=str(UUID(bytes=bytes(digest))))
+    assert submit_rows(devnet, [row])[0].returncode == 0
+    del row["request_id"]
+    submit_rows(devnet, [row], "--import-id=L1")
+    count = devnet.run_command("kiravale", "export").count('"trade_id":"L1"')
+    assert count > 0
+    require_promise(count == 1, f"the row has {count} records")
+
+
+@mark_open_bug("K849")
+def test_a_file_names_a_member_that_its_host_does_not_know_yet(new_devnet: Devnet) -> None:
+    devnet, port = new_devnet, find_free_port()
+    devnet.run_script(f"""
+        mkdir host; cp $KIRAVALE_GENESIS host; kiravale keygen v.key; kiravale keygen g.key
+        kiravale describe member new --validator-key v.key --governance-key g.key \\
+            --peer-address 127.0.0.1:{port} --api-address 127.0.0.1:{port + 1} > new.toml
+        kiravale init --join --data-directory new --key v.key""")
+    with devnet.start_command(".", "run", "--data-directory=new"):
+        devnet.pass_proposal("propose add-validator new.toml", [0, 1, 2])
+        wait_until(lambda: '"new"' in devnet.run_script("kiravale status --json || true"))
+        rows = [build_row("K849", stream="K849", writers=["member-0", "new"])]
+        process, _ = submit_rows(devnet, rows, "--genesis=host/genesis.json")
+    assert process.returncode == 0 or "is not the name of a member" in process.stderr
+    require_promise(process.returncode == 0, process.stderr)
+
+
+@mark_open_bug("K854")
+def test_an_after_chain_across_the_trades_of_a_large_file_is_recorded(devnet: Devnet) -> None:
+    rows = [build_row(f"K854-{index}") for index in range(2000)]
+    for index in range(1000):
+        rows.append(build_row(f"K854-chain-{index}", after=rows[-1]["request_id"]))
+    command = f"timeout 25 kiravale submit --file {write_rows(devnet, rows)} >&2; echo $?"
+    status = devnet.run_command("bash", "-c", command).strip()
+    assert status in ("0", "124")
+    require_promise(status == "0", "the file takes over 25 s")
+
+
+@mark_open_bug("K855")
+def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) -> None:
+    started_at, first = time.time(), build_row("K855")
+    assert submit_rows(devnet, [first])[0].returncode == 0
+    row = build_row("K855-next", after=first["request_id"])
+    assert submit_rows(devnet, [row], "--timeout-s=900")[0].returncode == 0
+    entry = devnet.run_json_command("get", f"--request-id={row['request_id']}")["entry"]
+    lifetime_s = entry["request"]["envelope"]["expires_at"] / 1000 - started_at
+    assert 0 < lifetime_s < 86_400
+    require_promise(lifetime_s >= 900, f"the request expires after {lifetime_s:.0f} s")
+
+
+@mark_open_bug("L5")
+def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: Devnet) -> None:
+    devnet.environment["SOFTHSM2_CONF"] = str(devnet.working_directory / "tokens.conf")
+    devnet.run_script(f"""
+        mkdir tokens; echo "directories.tokendir = $PWD/tokens" > $SOFTHSM2_CONF
+        softhsm2-util --init-token --free --label bank --pin '{PIN}' --so-pin 654321
+        softhsm2-util --import $KIRAVALE_KEY --label key --id 01 --token bank --pin '{PIN}'
+        echo '{PIN}' > token-pin.txt""")
+    path, uri = write_rows(devnet, [build_row("L5")]), build_uri("token=bank;object=key")
+    output = devnet.run_script(f"""
+        now=$(date '+%F %T')
+        for run in 1 2; do
+            FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f "$now" \\
+                kiravale submit --file {path} --key '{uri}' --json | jq .new_count
+        done""")
+    require_promise(output.split() == ["1", "0"], f"the runs have {output.split()} new rows")
