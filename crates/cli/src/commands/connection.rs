@@ -45,7 +45,7 @@ pub struct ConnectionArguments {
     #[arg(long, value_name = "HOST:PORT", requires = "replica_key", conflicts_with = "validator")]
     replica: Option<String>,
     /// The public key that the replica runs with
-    #[arg(long, value_name = "HEX", requires = "replica")]
+    #[arg(long, value_name = "HEX", requires = "replica", conflicts_with = "validator")]
     replica_key: Option<PublicKey>,
     /// How long to wait for a response, in seconds
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]

@@ -21,6 +21,8 @@ pub mod governance;
 pub mod init;
 pub mod keygen;
 pub mod reconstruct_log;
+#[cfg(test)]
+mod requirement_tests;
 pub mod run;
 pub mod sign;
 pub mod status;

@@ -22,16 +22,19 @@ use kiravale_types::{
 use super::connection::ConnectionArguments;
 use crate::output::create_byte_progress_bar;
 
+/// The options that have no effect on stored history.
+const ONLINE_OPTIONS: [&str; 4] = ["validator", "replica", "replica_key", "linearizable"];
+
 /// Where a command reads: from validators, or with `--from` from stored history.
 #[derive(clap::Args)]
 // clap cannot make a flattened argument optional, so `--from` supplies a `--key` that is never read.
 #[command(mut_arg("key", |key| key.required(false).default_value_if("from", ArgPredicate::IsPresent, "unused")))]
-#[command(mut_arg("accept_prefix", |flag| flag.requires("from")))]
+#[command(mut_arg("accept_prefix", |flag| flag.requires("from").conflicts_with_all(ONLINE_OPTIONS)))]
 pub struct SourceArguments {
     #[command(flatten)]
     pub connection: ConnectionArguments,
     /// Read this archive, backup or data directory instead of calling validators. It needs no key
-    #[arg(long, value_name = "PATH", conflicts_with_all = ["validator", "replica", "linearizable"])]
+    #[arg(long, value_name = "PATH", conflicts_with_all = ONLINE_OPTIONS)]
     pub from: Option<PathBuf>,
     #[command(flatten)]
     prefix: PrefixArgument,

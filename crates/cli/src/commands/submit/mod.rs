@@ -19,6 +19,9 @@ use super::stream::UpdateArguments;
 use crate::attachment::SaltArgument;
 use crate::record::{RecordArguments, require_record};
 
+/// The options that give the payload of one record.
+const SINGLE_RECORD_OPTIONS: [&str; 4] = ["payload", "payload_file", "attachment", "salt_file"];
+
 #[derive(clap::Args)]
 #[command(mut_arg("json", |argument| argument.help(
     "Print JSON: the commit certificate or, with --file, the counts of rows"
@@ -47,12 +50,12 @@ pub struct Arguments {
     #[command(flatten)]
     updates: UpdateArguments,
     /// With --file, write each row's line, request id and position to this new JSON Lines file
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["payload", "payload_file", "attachment"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = SINGLE_RECORD_OPTIONS)]
     results_output: Option<PathBuf>,
     /// With --file, a name for this set of rows that is unique for the member, such as
     /// payments-2027-01. It is required unless every row has a request_id. A rerun with the same
     /// name records no row twice. With another name, all rows without a request_id are new
-    #[arg(long, value_name = "NAME", conflicts_with_all = ["payload", "payload_file", "attachment"])]
+    #[arg(long, value_name = "NAME", conflicts_with_all = SINGLE_RECORD_OPTIONS)]
     import_id: Option<ImportId>,
     #[command(flatten)]
     connection: ConnectionArguments,
@@ -67,10 +70,10 @@ type Names = Vec<String>;
 #[group(required = true, multiple = false)]
 struct PayloadArguments {
     /// The payload as text
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", conflicts_with = "salt_file")]
     payload: Option<String>,
     /// The file that holds the payload, at most 256 KiB, or `-` for standard input
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with = "salt_file")]
     payload_file: Option<PathBuf>,
     /// Record only a salted digest of this file, which may have any size and stays off the ledger
     #[arg(long, value_name = "FILE")]
@@ -79,7 +82,8 @@ struct PayloadArguments {
     /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given.
     /// after, recipients, stream, expected_version and writers are optional
     #[arg(long, value_name = "FILE", conflicts_with_all = [
-        "kind", "trade_id", "request_id", "after", "certificate_output", "payload_output", "stream"
+        "kind", "trade_id", "request_id", "after", "certificate_output", "payload_output", "stream",
+        "expected_version", "writers", "compact", "salt_file"
     ])]
     file: Option<PathBuf>,
 }
