@@ -346,6 +346,17 @@ def test_an_update_fails_behind_a_rejection_that_no_caller_received(new_devnet: 
         assert gateway.read_route("/v1/streams/title")["version"] == 1
 
 
+def test_null_removes_no_condition_of_a_stream(gateway: Gateway) -> None:
+    for name in ["expected_version", "writers"]:
+        update = {"name": "nullable", name: None}
+        assert name in gateway.submit_record("nullable", 400, streams=[update])["message"]
+        gateway.submit_record("nullable", 400, stream="nullable", **{name: None})
+    gateway.submit_record("nullable", 400, streams=None)
+    gateway.submit_record("nullable", 400, stream=None)
+    # An outbox sends this `after` for the first row of a trade.
+    gateway.submit_record("nullable", streams=[{"name": "nullable"}], after=None)
+
+
 def test_an_update_waits_only_for_the_record_that_its_after_names(devnet: Devnet) -> None:
     first, second, third = ({"name": "reversed", "expected_version": it} for it in range(3))
     with Gateway(devnet) as gateway, ThreadPoolExecutor() as executor:

@@ -1,5 +1,6 @@
 //! `POST /v1/records`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use http_body_util::BodyExt;
 use kiravale_client::record_file::{MAX_ROW_BYTES, parse_idempotency_key, parse_keyed_record};
 use kiravale_client::{Error, Record};
 use kiravale_types::{CommitCertificate, Position, RequestId};
+use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -22,6 +24,8 @@ use crate::record_view::{CertificateForm, CertificateQuery, StreamEffects, build
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
+const STREAM_FIELD_NAMES: [&str; 5] =
+    ["stream", "streams", "expected_version", "writers", "next_writers"];
 
 struct AdmittedRecord {
     record: Record,
@@ -87,7 +91,25 @@ async fn admit_record(
         .await
         .map_err(|_| build_upload_error(format!("timeout after {UPLOAD_TIMEOUT:?}")))??;
     let record = parse_keyed_record(request_id, &json).map_err(ApiError::new_invalid)?;
+    check_stream_fields(&json).map_err(ApiError::new_invalid)?;
     Ok(AdmittedRecord { record, certificate_form, permits: [record_permit, byte_permits] })
+}
+
+/// Fails if a field of a stream update is `null`. A file's row may so omit a value, but a caller's unset
+/// variable must not remove a condition.
+fn check_stream_fields(json: &[u8]) -> Result<(), String> {
+    type Object<'a> = BTreeMap<String, &'a RawValue>;
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+    let record: Object = serde_json::from_slice(json).map_err(|error| error.to_string())?;
+    let updates = record.get("streams").map(|it| serde_json::from_str(it.get())).transpose();
+    let updates: Option<Option<Vec<Object>>> = updates.map_err(|error| error.to_string())?;
+    for object in updates.iter().flatten().flatten().chain([&record]) {
+        let is_null = |name: &&str| object.get(*name).is_some_and(|it| it.get() == "null");
+        if let Some(name) = STREAM_FIELD_NAMES.into_iter().find(is_null) {
+            return Err(format!("`{name}` is null; give it a value, or omit the field"));
+        }
+    }
+    Ok(())
 }
 
 fn parse_key_header(headers: &HeaderMap) -> Result<RequestId, String> {
