@@ -17,6 +17,11 @@ TYPE_ERRORS = {
     "Record(kind, 'LC-1', b'', str(uuid4()))": "request_id has type str, expected UUID",
     "client.submit_many(Record(kind, 'LC-1', b''))": "records has type Record",
     "client.submit(Record(kind, 'LC-1', b'', after='x'))": "after has type str",
+    "client.submit(Record(kind, 'LC-1', b'', streams=iter([])))": "streams has type list_iterator",
+    "client.submit(Record(kind, 'LC-1', b'', recipients=map(str, 'a')))": "recipients has type map",
+    "client.submit(Record(kind, 'LC-1', b'', streams=[StreamUpdate('a', 0, map(str, 'a'))]))": (
+        "writers has type map"
+    ),
     "client.submit_many([None])": "record has type NoneType",
     "client.skip_failed_records(str(uuid4()))": "request_ids has type str",
     "client.get_outcome(str(uuid4()))": "request_id has type str",

@@ -1,7 +1,7 @@
 """Checks of arguments. Each error names the parameter."""
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from datetime import UTC, datetime, timedelta
 from typing import SupportsIndex, TypeVar
 
@@ -31,6 +31,13 @@ def check_iterable(name: str, values: Iterable[T]) -> list[T]:
     if isinstance(values, str | bytes) or not isinstance(values, Iterable):
         raise build_type_error(name, values, "a list or another iterable")
     return list(values)
+
+
+def check_collection(name: str, values: Collection[T]) -> list[T]:
+    """An iterator would be empty for a retry, and for a second record that shares it."""
+    if not isinstance(values, Collection):
+        raise build_type_error(name, values, "a list or another collection")
+    return check_iterable(name, values)
 
 
 def check_text(name: str, value: object) -> str:

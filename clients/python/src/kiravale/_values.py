@@ -12,8 +12,8 @@ from kiravale import errors
 from kiravale._arguments import (
     build_type_error,
     check_bytes,
+    check_collection,
     check_integer,
-    check_iterable,
     check_text,
     check_type,
 )
@@ -46,11 +46,11 @@ def encode_record(record: Record) -> EncodedRecord:
         None if record.after is None else check_type("after", record.after, UUID).bytes,
         None
         if record.streams == ()
-        else json.dumps(list(map(_encode_update, check_iterable("streams", record.streams)))),
+        else json.dumps(list(map(_encode_update, check_collection("streams", record.streams)))),
         None
         if record.recipients is None
         else [
-            check_text("recipient", it) for it in check_iterable("recipients", record.recipients)
+            check_text("recipient", it) for it in check_collection("recipients", record.recipients)
         ],
         check_type("version_observed", record.version_observed, bool),
     )
@@ -59,7 +59,7 @@ def encode_record(record: Record) -> EncodedRecord:
 def _encode_update(update: StreamUpdate) -> dict[str, object]:
     version, writers = check_type("stream", update, StreamUpdate).expected_version, update.writers
     if writers is not None and writers not in ("nobody", "anyone"):
-        writers = [check_text("writer", it) for it in check_iterable("writers", writers)]
+        writers = [check_text("writer", it) for it in check_collection("writers", writers)]
     try:
         version = None if version is None else check_integer("expected_version", version)
     except ValueError as error:
