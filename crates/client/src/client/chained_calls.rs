@@ -134,10 +134,23 @@ impl Client {
         let mut lifetime = self.0.lifetime.subscribe();
         self.0.chains.runtime.spawn(async move {
             let await_outcome = async {
+                let expected_record = attempt.record.clone();
                 let outcome = attempt.await;
-                let is_refused = matches!(outcome, Err(Error::PredecessorFailed));
-                if !(is_refused && has_joined_chain && predecessors.await_admission().await) {
+                // `Closed` may be the outcome of an earlier entry, from a dropped `clone_with_home`.
+                let is_closed = matches!(outcome, Err(Error::Closed));
+                let is_refused = is_closed || matches!(outcome, Err(Error::PredecessorFailed));
+                if !(is_refused && has_joined_chain) {
                     return outcome;
+                }
+                match predecessors.await_admission().await {
+                    true => {}
+                    false if !is_closed => return outcome,
+                    false => {
+                        let lookup = Submission::from_outcome(
+                            chains.look_up_update(record.request_id).await,
+                        );
+                        return Submission { record: expected_record, ..lookup }.await;
+                    }
                 }
                 let permit = permit.clone().await.ok_or(Error::Closed)?;
                 let client = client.upgrade().map(Client).ok_or(Error::Closed)?;

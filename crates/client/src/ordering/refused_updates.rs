@@ -42,7 +42,7 @@ impl RefusedUpdates {
 
 impl Chains {
     /// Returns the entry with `request_id` as [`Error::Conflict`], or else [`Error::PredecessorFailed`].
-    pub(super) async fn look_up_update(self: &Arc<Self>, request_id: RequestId) -> Outcome {
+    pub async fn look_up_update(self: &Arc<Self>, request_id: RequestId) -> Outcome {
         let (sender, receiver) = oneshot::channel();
         self.state.lock().refused_updates.add_updates(vec![(request_id, vec![sender])], self);
         receiver.await.unwrap_or(Err(Error::Closed))

@@ -287,6 +287,8 @@ impl Pipeline {
                         entry.is_none_or(|it| !is_last && it.position.0 >= *entry_count_at_start)
                     }
                     Err(Error::Signer(_)) => self.has_faults && !(is_last && entry.is_some()),
+                    // The order has a cancelled call whose client is dropped, so its outcome is unknown.
+                    Err(Error::Closed) => self.has_faults && *style == Style::Ordered,
                     Err(_) => false,
                 };
                 if !is_true {

@@ -207,6 +207,23 @@ async fn an_update_follows_a_predecessor_that_failed_here_and_is_recorded_elsewh
 }
 
 #[tokio::test]
+async fn an_update_outlasts_the_client_of_its_predecessor() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second]) =
+        (cluster.create_client_without_timeout(0), add_afters(build_pipeline("title")));
+    let count_requests = || cluster.get_lane_request_counts().iter().sum::<usize>();
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let predecessor = client.clone_with_home(None).unwrap().start_submission(first).await.unwrap();
+    let submission = client.start_submission(second).await.unwrap();
+    wait_until(|| count_requests() >= 2).await;
+    drop(predecessor);
+    // The successor is sent again, with its own `after`.
+    wait_until(|| count_requests() >= 3).await;
+    cluster.is_stalled.store(false, Ordering::Relaxed);
+    wait_for(submission).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_retry_replaces_a_mistaken_after() {
     let cluster = Cluster::start().await;
     let (client, [first, second]) = (cluster.create_client(0), build_pipeline("title"));
