@@ -35,6 +35,16 @@ at most once a second, and fails the request from the ledger alone. Every replic
 
 **Tests.** `random_pipelines_get_true_outcomes_and_build_only_on_what_they_state` (`node/src/api/tests/pipeline_programs.rs`; `KIRAVALE_SEED_COUNT` gives more seeds),
 one case per rule in `pipelines.rs`, `clients/python/tests/test_streams.py`, and two in `system_tests/test_gateway.py`.
+On the earlier client, the property test fails because calls wait although their predecessors are recorded. It also found a bug in this fix: an update got `Closed` when the
+clone that had sent its predecessor was dropped (`an_update_outlasts_the_client_of_its_predecessor`).
 
 **Cost.** Programs that pipelined separate calls without `after`, or that send an observed version, are refused until they state that. Separate calls *without* an expected
 version are no longer linked. The successor of a record that is only absent waits for its expiry at a gateway, where one replica used to answer 424.
+
+Each update also has a task. One `submit_many` of 20,000 updates of one stream, 400 bytes each, gave these rates per second in alternating runs against four validators of 0.4.0.
+The load average was 150 on 32 cores and the builds differ, so they do not isolate the cost.
+
+| Python SDK | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.4.0, release build | 7,287 | 6,070 | 6,483 |
+| This fix, at `opt-level = 1` | 4,341 | 7,718 | 4,856 |
