@@ -276,6 +276,10 @@ def generate_set_changes() -> Vectors:
     change, later, quorum = certify_set_change(), SEAL_HEIGHT + 1, (0, 1, 3, 4)
     yield "validator-sets", ValidatorSetHistory(1, (change,))
     yield "valid/set-change", change
+    of_candidate = build_request(author="v5")
+    yield "valid/candidate-without-member", replace(certify_request(of_candidate), version=2)
+    of_validator = certify_request(of_candidate, height=later, set_number=1, signers=quorum)
+    yield "invalid/validator-without-member", replace(of_validator, version=2)
     yield "valid/new-set", certify_request(height=later, set_number=1, signers=quorum)
     yield "invalid/new-set-with-old-quorum", certify_request(height=later, set_number=1)
     yield (

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
-use kiravale_types::encoding::{decode, format_json};
+use kiravale_types::encoding::{decode, encode, format_json};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, verify_member_proof};
 use kiravale_types::text_file::FileError;
 use kiravale_types::{
-    CertificateError, CertifiedHead, CommitCertificate, Committee, DecodeError, Digest, EntryKind,
-    GenerationalCache, Genesis, Header, PublicKey, Request, RequestKey, Role, ValidatorSetHistory,
+    CertificateError, CertifiedHead, CommitCertificate, Committee, DecodeError, Digest, Entry,
+    EntryKind, GenerationalCache, Genesis, Header, PublicKey, Request, RequestKey, Role,
+    ValidatorSetHistory,
 };
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::OnceCell;
@@ -32,7 +33,7 @@ pub struct Consortium {
     set_number: AtomicU64,
     history_path: Option<PathBuf>,
     pub(crate) status_reports: ReportCache,
-    /// Recent heads, by header hash.
+    /// Recent heads by header hash, and those with other valid votes by the hash of their encoding.
     heads: Mutex<GenerationalCache<HeadCell>>,
     /// The highest of them, which dates read receipts (T1).
     newest_head: Mutex<Option<Arc<CertifiedHead>>>,
@@ -91,6 +92,15 @@ impl Consortium {
         proven.or_else(|| self.committee.read().find_member_name(key).map(str::to_owned))
     }
 
+    /// Like [`Consortium::find_member`] for the signer of `entry`, but no later validator set counts.
+    /// So a candidate's Match has no member, whenever it is read.
+    pub fn find_entry_member(&self, entry: &Entry) -> Option<String> {
+        let (key, committee) = (entry.request.get_client(), self.get_committee());
+        let proven = self.members.read().get(&key).map(|(member, _)| member.clone());
+        let set = committee.get_set_at_height(entry.height);
+        proven.or_else(|| set.find_member_name(&key).map(str::to_owned))
+    }
+
     /// Like [`Consortium::find_member`], but only for a client key.
     pub fn find_client_member(&self, key: &PublicKey) -> Option<String> {
         let is_registration = |certificate: &CommitCertificate| {
@@ -110,14 +120,19 @@ impl Consortium {
         self.members.read().get(key).map(|(_, proof)| proof.clone()).unwrap_or_default()
     }
 
-    /// Verifies `proof`, and returns and remembers the member that it shows for `key` (G6).
+    /// Returns the member that `proof` shows for `key` (G6). It verifies and remembers only the entries
+    /// on which that depends, so that no server decides the size of a certificate or of evidence.
     pub fn add_member_proof(
         &self,
         key: PublicKey,
         proof: Vec<CommitCertificate>,
     ) -> Result<Option<String>, CertificateError> {
-        let member = verify_member_proof(&self.get_committee(), &key, &proof)?;
-        self.members.write().extend(member.clone().map(|member| (key, (member, proof))));
+        let committee = self.get_committee();
+        let proof = committee.reduce_member_proof(&key, &proof)?;
+        let member = verify_member_proof(&committee, &key, &proof)?;
+        if let Some(member) = member.clone().filter(|_| !proof.is_empty()) {
+            self.members.write().insert(key, (member, proof));
+        }
         Ok(member)
     }
 
@@ -132,14 +147,15 @@ impl Consortium {
         certificate.with_member(member, proof.unwrap_or_default(), &self.get_committee())
     }
 
-    /// Returns whether `recorded` is known to have the id of `key`, and its signer or member (R2).
+    /// Returns whether `recorded` is known to have the id of `key`, and its signer (R2). Only the
+    /// client keys of a member share their ids.
     pub(crate) fn is_same_request(&self, key: &RequestKey, recorded: &Request) -> bool {
         let RequestKey { client, request_id } = recorded.get_key();
-        let has_member = |member| self.find_member(&client) == Some(member);
+        let has_member = |member| self.find_client_member(&client) == Some(member);
         key.request_id == request_id
             && (key.client == client
                 || (!recorded.get_envelope_kind().is_system()
-                    && self.find_member(&key.client).is_some_and(has_member)))
+                    && self.find_client_member(&key.client).is_some_and(has_member)))
     }
 
     /// Verifies and adopts those of the consecutive encoded `changes` that are new.
@@ -222,12 +238,21 @@ impl Consortium {
         self.verify_votes(&header, || decode(bytes)).await
     }
 
-    /// Like [`Self::verify_head`], for a head that is decoded already.
+    /// Like [`Self::verify_head`], for a head that a receipt covers. It fails if the votes of
+    /// `head` are invalid, even if its header is cached.
     pub(crate) async fn verify_decoded_head(
         &self,
         head: &Arc<CertifiedHead>,
     ) -> Result<Arc<CertifiedHead>, DecodeError> {
-        self.verify_votes(&head.header, || Ok(head.clone())).await
+        let verified = self.verify_votes(&head.header, || Ok(head.clone())).await?;
+        if verified.votes != head.votes {
+            let verify = async || {
+                let result = head.verify(&self.get_committee());
+                result.map(|()| head.clone()).map_err(|error| DecodeError(error.to_string()))
+            };
+            self.get_head_cell(Digest::hash_bytes(&encode(head))).get_or_try_init(verify).await?;
+        }
+        Ok(verified)
     }
 
     /// Returns the highest head that any client of this process has verified.

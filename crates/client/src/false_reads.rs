@@ -19,6 +19,7 @@ use crate::connection::{Connection, Identity};
 use crate::evidence::submit_and_observe;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::get_height;
+use crate::search_receipts::SearchReceipts;
 use crate::timeline::PageQuery;
 use crate::{Consortium, Error, Replica, ValidatorClient};
 
@@ -200,12 +201,15 @@ impl AccusedRead {
         let accused = &self.accused;
         match (&self.read.receipt.body.content, self.request_key) {
             (ServedContent::Search(search), _) => {
-                let DatedReceipt { receipt, recent_head, request_key } =
-                    self.repeat_search(search).await?;
-                let read = FalseRead { receipt, omitted: self.read.omitted.clone() };
-                report_false_read(&accused.0, read, recent_head, request_key)
-                    .await
-                    .map_or(Ok(()), Err)
+                let receipts = SearchReceipts::default();
+                let result = self.repeat_search(search, &receipts).await;
+                for (_, DatedReceipt { receipt, recent_head, request_key }) in
+                    receipts.take_receipts()
+                {
+                    let read = FalseRead { receipt, omitted: self.read.omitted.clone() };
+                    report_false_read(&accused.0, read, recent_head, request_key).await;
+                }
+                result
             }
             (_, Some(key)) => accused.query_outcome(key, None).await.map(drop),
             (ServedContent::Entry(entry), None) => {
@@ -225,26 +229,32 @@ impl AccusedRead {
         }
     }
 
-    async fn repeat_search(&self, search: &ServedSearch) -> Result<DatedReceipt, Error> {
-        if let SearchQuery::Request(key) = search.query {
-            return Ok(self.accused.query_outcome(key, None).await?.1);
+    async fn repeat_search(
+        &self,
+        search: &ServedSearch,
+        receipts: &SearchReceipts,
+    ) -> Result<(), Error> {
+        let accused = &self.accused;
+        match (&search.query, self.request_key) {
+            (&SearchQuery::Request(key), _) | (SearchQuery::MemberRequest { .. }, Some(key)) => {
+                receipts.add_receipt(&accused.0, accused.query_outcome(key, None).await?.1);
+                Ok(())
+            }
+            (&SearchQuery::Stream(id), _) => {
+                let max_count =
+                    if search.positions.len() > 1 { MAX_TIMELINE_ENTRY_COUNT } else { 1 };
+                accused.query_stream(id, search.end, max_count as u32, receipts).await.map(drop)
+            }
+            (query, _) => {
+                let mut known_positions = search.positions.clone();
+                known_positions
+                    .retain(|&position| search.entries.iter().all(|it| it.position != position));
+                known_positions.truncate(MAX_TIMELINE_ENTRY_COUNT);
+                let (query, start, end) = (query.clone(), search.start, Some(search.end));
+                let page = PageQuery { query, start, end, known_positions };
+                accused.query_timeline(page, receipts).await.map(drop)
+            }
         }
-        if let (SearchQuery::MemberRequest { .. }, Some(key)) = (&search.query, self.request_key) {
-            return Ok(self.accused.query_outcome(key, None).await?.1);
-        }
-        if let SearchQuery::Stream(id) = search.query {
-            let max_count = search.positions.len().max(1) as u32;
-            return Ok(self.accused.query_stream(id, search.end, max_count).await?.receipt);
-        }
-        let mut known_positions = search.positions.clone();
-        known_positions.retain(|&position| search.entries.iter().all(|it| it.position != position));
-        known_positions.truncate(MAX_TIMELINE_ENTRY_COUNT);
-        let (query, start, end) = (search.query.clone(), search.start, Some(search.end));
-        Ok(self
-            .accused
-            .query_timeline(PageQuery { query, start, end, known_positions })
-            .await?
-            .receipt)
     }
 }
 

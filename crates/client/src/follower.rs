@@ -28,8 +28,8 @@ const BUSY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const HEAD_QUERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The delay before a follower opens a stream to the next validator.
 const FOLLOW_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A follower that has left its replica returns to it after this time.
-const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A follower or a reader that has left its replica returns to it after this time.
+pub(crate) const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// A follower ends once its signer has failed for this long, because only its caller can repair that.
 const SIGNER_TIMEOUT: Duration = Duration::from_secs(60);
 

@@ -60,14 +60,15 @@ impl Client {
             Box::pin(GovernanceSubmission::new(self.get_reader(), request).wait_for_outcome()).await
         };
         let payload = GovernanceEntry::Cancel.encode();
-        let decide_outcome = |recorded: CommitCertificate, reason: String| match recorded
-            .entry
-            .request
-            .get_payload()
-            == payload
-        {
-            true => Err(Error::GovernanceRejected(reason)),
-            false => check_content(request, recorded),
+        let decide_outcome = |recorded: CommitCertificate, reason: String| {
+            let entry = &recorded.entry.request;
+            let is_cancellation = entry.get_key() == request.get_key()
+                && entry.get_kind() == EntryKind::Governance
+                && entry.get_payload() == payload;
+            match is_cancellation {
+                true => Err(Error::GovernanceRejected(reason)),
+                false => check_content(request, recorded),
+            }
         };
         let reason = match submit(request).await {
             Err(Error::GovernanceUndecided(reason)) => reason,

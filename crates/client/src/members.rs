@@ -55,7 +55,7 @@ impl Client {
     ) -> BoxFuture<'_, Result<(), Error>> {
         let consortium = self.get_consortium();
         let signers =
-            entries.into_iter().map(|it| (it.request.get_client(), it.request.get_kind()));
+            entries.into_iter().map(|it| (it.request.get_client(), it.request.get_envelope_kind()));
         let mut keys: BTreeMap<_, _> = signers.collect();
         keys.retain(|key, _| consortium.find_member(key).is_none());
         Box::pin(async move {

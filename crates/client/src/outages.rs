@@ -5,14 +5,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use kiravale_types::Height;
 use tokio::time::{Instant, sleep};
 
-use crate::reads::get_height;
 use crate::tasks::run_in_task;
 use crate::{Client, limit_stall};
 
-/// The time without a higher head after which a quorum is asked.
+/// The time between two linearizable reads.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// It exceeds the default `read_retry_period`, so that a read which fails reports its cause.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -26,7 +24,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 pub enum OutageEvent {
     /// The ledger may have entries that this client cannot see.
     Ongoing {
-        /// The time since the last higher head or linearizable read.
+        /// The time since the last linearizable read.
         duration: Duration,
         /// Why the last linearizable read failed.
         cause: String,
@@ -40,8 +38,6 @@ pub enum OutageEvent {
 
 struct OutageWatcher {
     client: Client,
-    /// That of the newest verified head at the last check.
-    height: Height,
     confirmed_at: Instant,
     /// During an outage, the time of its last event.
     reported_at: Option<Instant>,
@@ -51,12 +47,8 @@ impl Client {
     /// Reports within 35 s that no quorum answers, again once a minute, and when one does. Poll it
     /// beside [`Client::follow`] or [`Client::subscribe`], which wait without a limit.
     pub fn watch_outages(&self) -> BoxStream<'static, OutageEvent> {
-        let watcher = OutageWatcher {
-            client: self.clone(),
-            height: get_height(&self.get_consortium().get_newest_head()),
-            confirmed_at: Instant::now(),
-            reported_at: None,
-        };
+        let watcher =
+            OutageWatcher { client: self.clone(), confirmed_at: Instant::now(), reported_at: None };
         // In a task, a pause of the consumer does not count as a timeout.
         let events = stream::unfold(watcher, |mut watcher| async move {
             run_in_task(async move { Ok((watcher.wait_for_event().await, watcher)) }).await.ok()
@@ -86,12 +78,8 @@ impl OutageWatcher {
         }
     }
 
-    /// A ledger that grows costs no call.
-    async fn check_quorum(&mut self) -> Result<(), String> {
-        let height = get_height(&self.client.get_consortium().get_newest_head());
-        if std::mem::replace(&mut self.height, height) < height && self.reported_at.is_none() {
-            return Ok(());
-        }
+    /// A higher head shows no quorum, because one server can serve or replay it.
+    async fn check_quorum(&self) -> Result<(), String> {
         match limit_stall(CHECK_TIMEOUT, self.client.get_latest_head()).await {
             Ok(result) => result.map(drop).map_err(|error| error.to_string()),
             Err(_) => Err(format!("timeout after {CHECK_TIMEOUT:?}")),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::thread::LocalKey;
 use std::time::Duration;
 
@@ -36,15 +36,17 @@ thread_local! {
     static BUDGET_WAIT_COUNT: Cell<u64> = const { Cell::new(0) };
     /// Counts like `RECEIVED_BYTES`.
     static FAILED_ATTEMPT_COUNT: Cell<u64> = const { Cell::new(0) };
+    /// Counts like `RECEIVED_BYTES`.
+    static COMPLETED_STEP_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
-static COUNTERS: [&LocalKey<Cell<u64>>; 3] =
-    [&RECEIVED_BYTES, &BUDGET_WAIT_COUNT, &FAILED_ATTEMPT_COUNT];
+static COUNTERS: [&LocalKey<Cell<u64>>; 4] =
+    [&RECEIVED_BYTES, &BUDGET_WAIT_COUNT, &FAILED_ATTEMPT_COUNT, &COMPLETED_STEP_COUNT];
 
 /// Carries the increments of `COUNTERS` from a task to the future that awaits it.
 #[derive(Default)]
 pub(crate) struct ProgressChannel {
-    increments: parking_lot::Mutex<[u64; 3]>,
+    increments: parking_lot::Mutex<[u64; 4]>,
     receiver: AtomicWaker,
 }
 
@@ -71,11 +73,31 @@ pub(crate) fn record_failed_attempt() {
     FAILED_ATTEMPT_COUNT.set(FAILED_ATTEMPT_COUNT.get() + 1);
 }
 
+/// Records that a read of several pages or look-ups has verified one, which restarts its timeout.
+pub(crate) fn record_completed_step() {
+    COMPLETED_STEP_COUNT.set(COMPLETED_STEP_COUNT.get() + 1);
+}
+
 /// Like [`tokio::time::timeout`], but repeats `period` while f + 1 validators refuse the calls that
 /// `read` polls for the read budget, or while their current attempt receives at least 4 KiB/s. The
-/// latter ends after 40 repetitions, 16 MiB, or failed attempts in three periods.
+/// latter ends after 40 repetitions, 16 MiB, or failed attempts in three periods. Each verified page
+/// or look-up of a longer read has these limits anew.
 pub async fn limit_stall<T>(period: Duration, read: impl Future<Output = T>) -> Result<T, Elapsed> {
-    repeat_timeout(period, MAX_EXTENSION_COUNT, &AtomicU64::default(), pin!(read)).await
+    let mut read = pin!(read);
+    loop {
+        let step = pin!(poll_fn(|context| {
+            let step_count = COMPLETED_STEP_COUNT.get();
+            match read.as_mut().poll(context) {
+                Poll::Pending if COMPLETED_STEP_COUNT.get() != step_count => Poll::Ready(None),
+                result => result.map(Some),
+            }
+        }));
+        if let Some(output) =
+            repeat_timeout(period, MAX_EXTENSION_COUNT, &AtomicU64::default(), step).await?
+        {
+            return Ok(output);
+        }
+    }
 }
 
 /// Returns the output of `read`, and the response bytes of the calls that it has polled.
@@ -239,6 +261,21 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_endless_response_extends_a_timeout_by_a_fixed_factor() {
         assert_eq!(count_periods(u32::MAX).await, 1 + MAX_EXTENSION_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_completed_step_has_its_own_timeout_and_byte_limit() {
+        let (period, started_at) = (Duration::from_secs(10), tokio::time::Instant::now());
+        let read = async {
+            for _ in 0..50 {
+                tokio::time::sleep(Duration::from_secs(9)).await;
+                record_received_bytes(1 << 20);
+                record_completed_step();
+            }
+            std::future::pending::<()>().await
+        };
+        assert!(limit_stall(period, read).await.is_err());
+        assert_eq!(started_at.elapsed().as_secs(), 50 * 9 + 10);
     }
 
     #[tokio::test]

@@ -25,6 +25,7 @@ use kiravale_types::{
 
 use crate::connection::Connection;
 use crate::false_reads::report_false_read;
+use crate::search_receipts::SearchReceipts;
 use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::decode_entry;
 use crate::{EntryRange, Error, RequestOutcome, Timeline};
@@ -173,10 +174,12 @@ impl ReadVerifier {
     }
 
     /// Verifies that each listed position is known or proven, and that the page is complete or full.
+    /// `receipts` gets the receipt even if the page is rejected.
     pub async fn verify_timeline(
         mut self,
         message: v1::Timeline,
         PageQuery { query, start, end, known_positions }: PageQuery,
+        receipts: &SearchReceipts,
     ) -> Result<PageAnswer, Error> {
         self.decode_head(&message.head)?;
         let decoded = message.entries.into_iter().map(decode_certificate);
@@ -185,9 +188,7 @@ impl ReadVerifier {
         let positions: Vec<_> = message.positions.into_iter().map(Position).collect();
         let page_end = Position(message.end_position);
         let expected_end = end.unwrap_or(Position(self.get_entry_count())).max(start);
-        let byte_count: usize = entries.iter().map(|entry| entry.request.as_bytes().len()).sum();
-        let is_full = (entries.len() == MAX_TIMELINE_ENTRY_COUNT
-            || byte_count >= MAX_TIMELINE_BYTES)
+        let is_full = is_page_full(entries.iter(), MAX_TIMELINE_ENTRY_COUNT)
             && entries.last().is_some_and(|entry| entry.position.next() == page_end);
         let unknown_positions = positions.iter().filter(|it| !known_positions.contains(it));
         // Only the first page of a search has no `end`, so an early end there cannot stall it.
@@ -198,42 +199,45 @@ impl ReadVerifier {
             && unknown_positions.eq(entries.iter().map(|entry| &entry.position))
             && entries.iter().all(|entry| query.matches(&entry.request));
         let paths: Vec<_> = served.iter().map(|entry| entry.merkle_path.clone()).collect();
-        let search = ServedSearch {
-            query,
-            start,
-            end: page_end,
-            positions: positions.clone(),
-            entries: served,
-        };
+        let search = ServedSearch { query, start, end: page_end, positions, entries: served };
         let receipt =
             self.verify_receipt(ServedContent::Search(search), &message.receipt_signature).await?;
+        receipts.add_receipt(&self.connection, receipt.clone());
         if !is_well_formed {
             return Err(self.build_error("timeline is not an answer to the query"));
         }
         let build_certificate =
             |(entry, path)| Some(CommitCertificate::new(entry, path, self.verified_head.clone()?));
         let entries = entries.into_iter().zip(paths).filter_map(build_certificate).collect();
-        Ok(PageAnswer { timeline: Timeline { entries, end: page_end }, positions, receipt })
+        Ok(PageAnswer { timeline: Timeline { entries, end: page_end }, receipt })
     }
 
     /// Verifies that the page ends at `end`, and has at most `max_count` consecutive versions of `id`.
+    /// It must be full or begin with the first version.
     pub async fn verify_stream_page(
         self,
         message: v1::Timeline,
         id: StreamId,
         end: Position,
         max_count: u32,
+        receipts: &SearchReceipts,
     ) -> Result<PageAnswer, Error> {
-        let error = self.build_error("page is not a run of consecutive versions of the stream");
+        let error = self.build_error(
+            "page is not a full or complete run of consecutive versions of the stream",
+        );
         let start = Position(message.positions.first().map_or(0, |&first| first.min(end.0)));
         let (query, known_positions) = (SearchQuery::Stream(id), Vec::new());
         let query = PageQuery { query, start, end: Some(end), known_positions };
-        let answer = self.verify_timeline(message, query).await?;
+        let answer = self.verify_timeline(message, query, receipts).await?;
         let Timeline { entries, end: page_end } = &answer.timeline;
         let is_consecutive = |pair: &[CommitCertificate]| {
             pair[1].entry.find_previous_position(&id) == Some(pair[0].entry.position)
         };
+        let is_complete =
+            entries.first().is_none_or(|first| first.entry.find_previous_position(&id).is_none());
         let is_valid = *page_end == end
+            && (is_complete
+                || is_page_full(entries.iter().map(|it| &it.entry), max_count as usize))
             && entries.len() <= max_count as usize
             && entries.windows(2).all(is_consecutive);
         if is_valid { Ok(answer) } else { Err(error) }
@@ -309,6 +313,11 @@ impl ReadVerifier {
     fn build_error(&self, cause: impl Display) -> Error {
         Error::new_invalid_response(self.connection.validator, cause)
     }
+}
+
+fn is_page_full<'a>(entries: impl ExactSizeIterator<Item = &'a Entry>, max_count: usize) -> bool {
+    entries.len() == max_count.min(MAX_TIMELINE_ENTRY_COUNT)
+        || entries.map(|entry| entry.request.as_bytes().len()).sum::<usize>() >= MAX_TIMELINE_BYTES
 }
 
 /// Returns the entries that have their payloads, and the hashes of all.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::join_all;
 use kiravale_types::{
     CertifiedHead, CommitCertificate, Height, Position, RequestKey, Timestamp, ValidatorIndex,
 };
@@ -15,10 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
-use crate::false_reads::report_omission;
+use crate::follower::REPLICA_RETRY_DELAY;
 use crate::hedged_calls::HedgedCalls;
 use crate::linearizable::LatestHead;
 use crate::progress::record_budget_wait;
+use crate::search_receipts::SearchReceipts;
 use crate::tasks::run_in_task;
 use crate::validator_client::ConnectionPool;
 use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient};
@@ -26,6 +26,8 @@ use crate::{Client, EntryRange, Error, Replica, RequestOutcome, ValidatorClient}
 /// A validator that is below the last linearizable read is asked again after this delay.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_LAG_RETRY_COUNT: usize = 40;
+/// A replica is asked last for this multiple of the time that its failure has cost a read.
+const REPLICA_BACKOFF_FACTOR: u32 = 10;
 /// A validator serves 128 streams per connection, so no kind of read occupies all.
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
 
@@ -34,6 +36,8 @@ pub(crate) struct Reader {
     pub pool: ConnectionPool,
     /// It is asked before any validator, but its claims of absence do not count.
     pub replica: Option<ValidatorClient>,
+    /// After its failure, the replica is asked last until this time.
+    replica_preferred_at: Mutex<Instant>,
     /// The validator that answered last, which is asked first.
     pub preferred: Mutex<ValidatorClient>,
     /// The f + 1 validators that reported the last absence, which are asked next. Their connections
@@ -76,6 +80,7 @@ impl Reader {
                 .replica
                 .as_ref()
                 .map(|_| pool.select_validator(Replica::INDEX)),
+            replica_preferred_at: Instant::now().into(),
             preferred: Mutex::new(pool.get_home()),
             absence_reporters: Mutex::default(),
             fallback_order: RandomState::new(),
@@ -119,7 +124,7 @@ impl Reader {
             .order_validators()
             .into_iter()
             .nth(rand::random_range(0..2))
-            .filter(|_| self.replica.is_none());
+            .filter(|_| !self.is_replica_preferred());
         self.retry_until_proven(&self.read_permits, first, read, is_proven).await
     }
 
@@ -176,11 +181,22 @@ impl Reader {
         let weak_quorum = self.pool.identity.consortium.get_committee().get_weak_quorum();
         let replica = self.replica.as_ref().map(ValidatorClient::get_validator);
         let mut validators = Vec::from_iter(replica.into_iter().chain(self.order_validators()));
+        if replica.is_some() && !self.is_replica_preferred() {
+            validators.rotate_left(1);
+        }
         validators.sort_by_key(|&validator| Some(validator) != first);
+        let called_at = Instant::now();
+        let mut is_replica_awaited = validators.first().copied() == replica;
         let mut calls = HedgedCalls::new(&self.pool, validators, read);
         let (mut reporters, mut errors, mut needed_count) = (Vec::new(), Vec::<Error>::new(), 1);
         while let Some((result, client)) = calls.receive_result(needed_count).await {
             let validator = (Some(client.get_validator()) != replica).then_some(client);
+            // The replica has failed if it returns an error, or is slower than a hedge.
+            if std::mem::take(&mut is_replica_awaited)
+                && (validator.is_some() || result.as_ref().is_err_and(|it| !it.is_over_budget()))
+            {
+                self.record_replica_failure(called_at);
+            }
             match result {
                 Ok(answer) if is_proven(&answer) => {
                     if let Some(validator) = validator {
@@ -215,6 +231,16 @@ impl Reader {
             }
         }
         Err(self.choose_error(errors))
+    }
+
+    fn is_replica_preferred(&self) -> bool {
+        self.replica.is_some() && *self.replica_preferred_at.lock() <= Instant::now()
+    }
+
+    fn record_replica_failure(&self, called_at: Instant) {
+        let backoff = REPLICA_RETRY_DELAY.min(REPLICA_BACKOFF_FACTOR * called_at.elapsed());
+        let mut preferred_at = self.replica_preferred_at.lock();
+        *preferred_at = (Instant::now() + backoff).max(*preferred_at);
     }
 
     /// Repeats `read` at one validator until `get_head_height` of its result is at least that of
@@ -268,16 +294,49 @@ impl Reader {
     ) -> Result<(EntryRange, ValidatorIndex), Error> {
         let reader = self.clone();
         run_in_task(async move {
-            let query = |client: ValidatorClient| async move {
-                Ok((client.fetch_range(start, max_count, true).await?, client.get_validator()))
-            };
-            let read =
-                |client| reader.read_at_min_height(client, query, |it| get_height(&it.0.head));
-            let is_proven = |it: &(EntryRange, _)| max_count == 0 || !it.0.entries.is_empty();
-            let read = || reader.retry_until_proven(&reader.read_permits, first, read, is_proven);
-            reader.confirm_absence(read, |it| !is_proven(it)).await
+            let read = || reader.read_longest_range(first, start, max_count);
+            reader.confirm_absence(read, |it| max_count > 0 && it.0.entries.is_empty()).await
         })
         .await
+    }
+
+    /// Returns the first range that is full or complete, or else the longest of f + 1 validators. An
+    /// honest one is short if its server lags, or if very many empty blocks lie between its entries.
+    async fn read_longest_range(
+        &self,
+        first: Option<ValidatorIndex>,
+        start: Position,
+        max_count: u32,
+    ) -> Result<(EntryRange, ValidatorIndex), Error> {
+        let consortium = &self.pool.identity.consortium;
+        let count_entries = || consortium.get_newest_head().map_or(0, |it| it.header.entry_count);
+        let (known_count, longest) = (count_entries(), &Mutex::new(None::<(EntryRange, _)>));
+        let query = |client: ValidatorClient| async move {
+            client.fetch_range(start, max_count, true).await
+        };
+        let read = |client: ValidatorClient| async move {
+            let (server, called_at) = (client.get_validator(), Instant::now());
+            let range = self.read_at_min_height(client, query, |it| get_height(&it.head)).await?;
+            let is_short = range.is_short(start, max_count, known_count);
+            if !is_short && (max_count == 0 || !range.entries.is_empty()) {
+                return Ok(Some((range, server)));
+            }
+            if is_short && server == Replica::INDEX && !range.entries.is_empty() {
+                self.record_replica_failure(called_at);
+            }
+            let mut longest = longest.lock();
+            if longest.as_ref().is_none_or(|it| it.0.entries.len() <= range.entries.len()) {
+                *longest = Some((range, server));
+            }
+            Ok(None)
+        };
+        let result =
+            self.retry_until_proven(&self.read_permits, first, read, Option::is_some).await;
+        let longest = longest.lock().take();
+        match result {
+            Ok(range) => Ok(range.or(longest).expect("f + 1 validators have answered")),
+            Err(error) => longest.filter(|it| !it.0.entries.is_empty()).ok_or(error),
+        }
     }
 
     /// Looks up `key`. With `expires_at`, only absence at a later head counts (R3). A certificate
@@ -306,11 +365,11 @@ impl Reader {
         expires_at: Option<Timestamp>,
         is_head_confirmed: bool,
     ) -> Result<RequestOutcome, Error> {
-        let claims = &Mutex::new(Vec::new());
+        let receipts = &SearchReceipts::default();
         let query = |client: ValidatorClient| async move {
             let (outcome, receipt) = client.query_outcome(key, expires_at).await?;
             if let RequestOutcome::Absent(head) = &outcome {
-                claims.lock().push((client.clone(), receipt));
+                receipts.add_receipt(&client.0, receipt);
                 if let Some(expires_at) = expires_at
                     && head.as_ref().is_none_or(|head| head.header.timestamp <= expires_at)
                 {
@@ -331,11 +390,7 @@ impl Reader {
             }
         };
         if let RequestOutcome::Committed(certificate) = &outcome {
-            let claims = std::mem::take(&mut *claims.lock());
-            let reports = claims.into_iter().map(|(client, receipt)| async move {
-                report_omission(&client.0, receipt, certificate).await
-            });
-            join_all(reports).await;
+            receipts.report_omissions(std::slice::from_ref(certificate)).await;
         }
         Ok(outcome)
     }

@@ -4,7 +4,6 @@ mod reassignment;
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use kiravale_proto::{MAX_TIMELINE_ENTRY_COUNT, v1};
 use kiravale_types::receipt::SignedReceipt;
 use kiravale_types::stream::{
@@ -14,8 +13,9 @@ use kiravale_types::stream::{
 use kiravale_types::{CertifiedHead, CommitCertificate, Committee, Entry, Position};
 use parking_lot::Mutex;
 
-use crate::false_reads::report_omission;
-use crate::reads::Reader;
+use crate::progress::record_completed_step;
+use crate::reads::{Reader, get_height};
+use crate::search_receipts::SearchReceipts;
 use crate::tasks::run_in_task;
 use crate::timeline::PageAnswer;
 use crate::{Client, Error, ValidatorClient};
@@ -53,7 +53,7 @@ struct LastRecord {
 
 impl Client {
     /// Returns the stream `name` after every record that was certified before the call or, with
-    /// `allow_stale`, at one validator's head. Up to f validators cannot omit a version.
+    /// `allow_stale`, at the highest head of f + 1 validators. Up to f validators cannot omit a version.
     pub async fn get_stream(&self, name: &str) -> Result<StreamStatus, Error> {
         Ok(self.read_stream_status(name).await?.0)
     }
@@ -65,6 +65,7 @@ impl Client {
         while let Some(oldest) = entries.last().map(|certificate| &certificate.entry)
             && oldest.find_previous_position(&id).is_some()
         {
+            record_completed_step();
             let page = self.read_earlier_records(id, oldest).await?;
             entries.extend(page.into_iter().rev());
         }
@@ -113,7 +114,7 @@ impl Client {
         let reader = self.get_reader().clone();
         let id = self.resolve_member_names(|it| StreamKey::resolve_name(name, it)).await?.get_id();
         let mut head = match reader.pool.identity.config.allow_stale {
-            true => self.get_head().await?,
+            true => run_in_task(reader.clone().read_highest_head()).await?,
             false => self.get_latest_head().await?,
         };
         let (last_record, last_reassignment, receipts) = loop {
@@ -121,7 +122,8 @@ impl Client {
             let LastRecord { record, searches, reassignments } =
                 run_in_task(reader.clone().read_last_record(id, end)).await?;
             let (last, reassignments) =
-                run_in_task(self.clone().read_reassignment(id, end, reassignments)).await?;
+                run_in_task(self.clone().read_reassignment(id, end, record.clone(), reassignments))
+                    .await?;
             if last.is_none_or(|it| it.position < end) {
                 break (record, last, StreamReceipts { searches, reassignments });
             }
@@ -149,8 +151,9 @@ impl ValidatorClient {
         id: StreamId,
         end: Position,
         max_count: u32,
+        receipts: &SearchReceipts,
     ) -> Result<PageAnswer, Error> {
-        Ok(self.fetch_stream_page(id, end, max_count).await?.0)
+        Ok(self.fetch_stream_page(id, end, max_count, receipts).await?.0)
     }
 
     /// Like [`Self::query_stream`], with the validator's claim about the last reassignment.
@@ -159,6 +162,7 @@ impl ValidatorClient {
         id: StreamId,
         end: Position,
         max_count: u32,
+        receipts: &SearchReceipts,
     ) -> Result<(PageAnswer, Option<ReassignmentReceipt>), Error> {
         let verifier = self.build_read_verifier();
         let message = v1::GetStreamRequest {
@@ -170,13 +174,26 @@ impl ValidatorClient {
         };
         let response = self.call(|mut stub| async move { stub.get_stream(message).await }).await?;
         let receipt_bytes = response.reassignment_receipt.clone();
-        let answer = verifier.verify_stream_page(response, id, end, max_count).await?;
+        let answer = verifier.verify_stream_page(response, id, end, max_count, receipts).await?;
         let receipt = self.verify_reassignment(&receipt_bytes, id, &answer)?;
         Ok((answer, receipt))
     }
 }
 
 impl Reader {
+    /// Returns the highest head of f + 1 validators, which is at least an honest one's.
+    async fn read_highest_head(self: Arc<Self>) -> Result<Option<Arc<CertifiedHead>>, Error> {
+        let (reader, heads) = (&self, &Mutex::new(Vec::new()));
+        let query = |client: ValidatorClient| async move { client.get_head().await };
+        let read = |client| async move {
+            let head = reader.read_at_min_height(client, query, get_height).await?;
+            heads.lock().extend(head);
+            Ok(())
+        };
+        self.read_until_proven(read, |()| false).await?;
+        Ok(heads.lock().drain(..).max_by_key(|head| head.header.height))
+    }
+
     /// Returns the last record before `end`, and the receipts of f + 1 validators that name it. The
     /// first round includes an honest validator, so the second counts only true answers.
     async fn read_last_record(
@@ -186,24 +203,27 @@ impl Reader {
     ) -> Result<LastRecord, Error> {
         let mut last_record: Option<CommitCertificate> = None;
         loop {
-            let (answers, known) = (&Mutex::new(Vec::new()), last_record.as_ref());
+            let known = last_record.as_ref().map(|it| it.entry.position);
+            let (answers, receipts) = (&Mutex::new(Vec::new()), &SearchReceipts::default());
             let read = |client: ValidatorClient| async move {
-                let (answer, reassignment) = client.fetch_stream_page(id, end, 1).await?;
-                check_last_record(&client, &answer, known).await?;
-                answers.lock().push((client, answer, reassignment));
+                let (answer, reassignment) = client.fetch_stream_page(id, end, 1, receipts).await?;
+                if let Some(known) = known.filter(|&it| get_last_position(&answer) < Some(it)) {
+                    return Err(build_omission_error(&client, known));
+                }
+                answers.lock().push((answer, reassignment));
                 Ok(())
             };
             self.read_until_proven(read, |()| false).await?;
             let answers = std::mem::take(&mut *answers.lock());
-            let records = answers.iter().flat_map(|(_, answer, _)| &answer.timeline.entries);
+            let records = answers.iter().flat_map(|(answer, _)| &answer.timeline.entries);
             last_record = records.max_by_key(|record| record.entry.position).cloned();
-            let checks = (answers.iter())
-                .map(|(client, answer, _)| check_last_record(client, answer, last_record.as_ref()));
-            if join_all(Vec::from_iter(checks)).await.iter().all(Result::is_ok) {
+            receipts.report_omissions(last_record.as_slice()).await;
+            let position = last_record.as_ref().map(|it| it.entry.position);
+            if answers.iter().all(|(answer, _)| get_last_position(answer) == position) {
                 let committee = self.pool.identity.consortium.get_committee();
                 let receipts = answers
                     .into_iter()
-                    .map(|(_, answer, reassignment)| (answer.receipt.receipt, reassignment));
+                    .map(|(answer, reassignment)| (answer.receipt.receipt, reassignment));
                 // A replica's receipt does not count.
                 let (searches, reassignments) =
                     receipts.filter(|(it, _)| committee.find_member(&it.signer).is_some()).unzip();
@@ -219,27 +239,23 @@ impl Reader {
         end: Position,
         expected: Position,
     ) -> Result<Vec<CommitCertificate>, Error> {
-        let read = move |client: ValidatorClient| async move {
-            let answer = client.query_stream(id, end, MAX_TIMELINE_ENTRY_COUNT as u32).await?;
-            if answer.positions.last() != Some(&expected) {
+        let receipts = &SearchReceipts::default();
+        let read = |client: ValidatorClient| async move {
+            let max_count = MAX_TIMELINE_ENTRY_COUNT as u32;
+            let answer = client.query_stream(id, end, max_count, receipts).await?;
+            if get_last_position(&answer) != Some(expected) {
                 return Err(build_omission_error(&client, expected));
             }
             Ok(answer.timeline.entries)
         };
-        self.read_any(read).await
+        let records = self.read_until_proven(read, |_| true).await?;
+        receipts.report_omissions(&records).await;
+        Ok(records)
     }
 }
 
-/// Fails, and submits evidence, if `answer` omits `record`.
-async fn check_last_record(
-    client: &ValidatorClient,
-    answer: &PageAnswer,
-    record: Option<&CommitCertificate>,
-) -> Result<(), Error> {
-    let omitted = record.filter(|it| answer.positions.last() < Some(&it.entry.position));
-    let Some(omitted) = omitted else { return Ok(()) };
-    let error = report_omission(&client.0, answer.receipt.clone(), omitted).await;
-    Err(error.unwrap_or_else(|| build_omission_error(client, omitted.entry.position)))
+fn get_last_position(answer: &PageAnswer) -> Option<Position> {
+    answer.timeline.entries.last().map(|record| record.entry.position)
 }
 
 fn build_omission_error(client: &ValidatorClient, position: Position) -> Error {

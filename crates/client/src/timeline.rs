@@ -6,7 +6,6 @@ mod pipeline;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_proto::MAX_TIMELINE_ENTRY_COUNT;
@@ -16,9 +15,10 @@ use kiravale_types::{CommitCertificate, Position, RequestError};
 use parking_lot::Mutex;
 
 use self::pipeline::PagePipeline;
-use crate::false_reads::report_omission;
+use crate::progress::record_completed_step;
 use crate::read_verifier::DatedReceipt;
 use crate::reads::Reader;
+use crate::search_receipts::SearchReceipts;
 use crate::tasks::run_in_task;
 use crate::{Client, Error, ValidatorClient};
 
@@ -45,7 +45,6 @@ pub(crate) struct PageQuery {
 pub(crate) struct PageAnswer {
     /// The entries that were not known.
     pub timeline: Timeline,
-    pub positions: Vec<Position>,
     pub receipt: DatedReceipt,
 }
 
@@ -54,7 +53,6 @@ pub(crate) struct PageAnswer {
 struct Page {
     entries: BTreeMap<Position, CommitCertificate>,
     end: Option<Position>,
-    answers: Vec<(ValidatorClient, PageAnswer)>,
 }
 
 impl Client {
@@ -62,6 +60,7 @@ impl Client {
     /// that one honest validator has. Up to f validators cannot omit an entry.
     pub async fn get_timeline(&self, trade_id: &str) -> Result<Timeline, Error> {
         let append_page = async |mut timeline: Timeline, page: Timeline| {
+            record_completed_step();
             timeline.entries.extend(page.entries);
             Ok(Timeline { end: page.end, ..timeline })
         };
@@ -99,7 +98,10 @@ impl ValidatorClient {
         start: Position,
     ) -> Result<Timeline, Error> {
         let query = Page::default().build_query(&SearchQuery::Trade(trade_id.to_owned()), start);
-        Ok(self.fetch_timeline(query, self.allows_stale_reads()).await?.timeline)
+        Ok(self
+            .fetch_timeline(query, self.allows_stale_reads(), &SearchReceipts::default())
+            .await?
+            .timeline)
     }
 }
 
@@ -156,29 +158,23 @@ impl Reader {
         is_first_page: bool,
     ) -> Result<Timeline, Error> {
         let (query, page) = (&query, &Mutex::new(Page { end, ..Page::default() }));
+        let receipts = &SearchReceipts::default();
         let read = |client: ValidatorClient| async move {
             let page_query = page.lock().build_query(query, start);
-            let answer = client.query_timeline(page_query).await?;
-            page.lock().add_answer(client, answer);
+            let answer = client.query_timeline(page_query, receipts).await?;
+            page.lock().add_answer(answer.timeline);
             Ok(())
         };
         match is_first_page {
             true => self.read_until_proven(read, |()| false).await?,
             false => self.spread_until_proven(read, |()| false).await?,
         }
-        let Page { entries, end, answers } = std::mem::take(&mut *page.lock());
-        let reports = answers.into_iter().filter_map(|(client, answer)| {
-            let mut searched = entries.range(..answer.timeline.end);
-            let (_, omitted) =
-                searched.find(|(position, _)| answer.positions.binary_search(position).is_err())?;
-            Some(async move { report_omission(&client.0, answer.receipt, omitted).await })
-        });
-        join_all(reports.collect::<Vec<_>>()).await;
-        let end = end.expect("an answer has set it");
-        Ok(Timeline {
-            entries: entries.into_values().filter(|it| it.entry.position < end).collect(),
-            end,
-        })
+        let Page { entries, end } = std::mem::take(&mut *page.lock());
+        let (mut entries, end) =
+            (Vec::from_iter(entries.into_values()), end.expect("an answer has set it"));
+        receipts.report_omissions(&entries).await;
+        entries.retain(|it| it.entry.position < end);
+        Ok(Timeline { entries, end })
     }
 }
 
@@ -188,10 +184,9 @@ impl Page {
         PageQuery { query: query.clone(), start, end: self.end, known_positions }
     }
 
-    fn add_answer(&mut self, client: ValidatorClient, mut answer: PageAnswer) {
-        let entries = answer.timeline.entries.drain(..);
+    fn add_answer(&mut self, answer: Timeline) {
+        let entries = answer.entries.into_iter();
         self.entries.extend(entries.map(|certificate| (certificate.entry.position, certificate)));
-        self.end = Some(self.end.map_or(answer.timeline.end, |end| end.min(answer.timeline.end)));
-        self.answers.push((client, answer));
+        self.end = Some(self.end.map_or(answer.end, |end| end.min(answer.end)));
     }
 }

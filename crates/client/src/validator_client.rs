@@ -25,6 +25,7 @@ use crate::connection::{Channel, Connection, Identity, get_origin};
 use crate::governance::build_stub;
 use crate::progress::limit_shared_stall;
 use crate::read_verifier::{DatedReceipt, LookupKey, ReadVerifier};
+use crate::search_receipts::SearchReceipts;
 use crate::timeline::{PageAnswer, PageQuery};
 use crate::verifier::{ResponseVerifier, SubmitReply};
 use crate::{EntryRange, Error, RequestOutcome, ValidatorStatus};
@@ -259,14 +260,19 @@ impl ValidatorClient {
         Ok(verifier.verify_lookup(response, LookupKey::Position(position)).await?.0)
     }
 
-    pub(crate) async fn query_timeline(&self, page: PageQuery) -> Result<PageAnswer, Error> {
-        self.fetch_timeline(page, true).await
+    pub(crate) async fn query_timeline(
+        &self,
+        page: PageQuery,
+        receipts: &SearchReceipts,
+    ) -> Result<PageAnswer, Error> {
+        self.fetch_timeline(page, true, receipts).await
     }
 
     pub(crate) async fn fetch_timeline(
         &self,
         page: PageQuery,
         allow_stale: bool,
+        receipts: &SearchReceipts,
     ) -> Result<PageAnswer, Error> {
         let verifier = self.build_read_verifier();
         let message = v1::GetTimelineRequest {
@@ -282,7 +288,7 @@ impl ValidatorClient {
         };
         let response =
             self.call(|mut stub| async move { stub.get_timeline(message).await }).await?;
-        verifier.verify_timeline(response, page).await
+        verifier.verify_timeline(response, page, receipts).await
     }
 
     async fn start_follow_call(

@@ -20,6 +20,8 @@ use parking_lot::Mutex;
 use crate::{Error, ValidatorClient};
 
 const MAX_ALTERNATIVE_COUNT: usize = 8;
+/// An honest range ends early when its next entry, of up to 258 KiB, would take it above 1 MiB.
+const MIN_FULL_RANGE_BYTES: usize = 512 << 10;
 /// One hash per bit of a position.
 const MAX_PATH_BYTES: usize = u64::BITS as usize * size_of::<Digest>();
 
@@ -62,6 +64,18 @@ pub(crate) struct SubmitReply {
     outcome: Option<Outcome>,
     head: Option<Arc<CertifiedHead>>,
     path_cursor: Arc<Mutex<PathCursor>>,
+}
+
+impl EntryRange {
+    /// Returns whether this response to a read of `max_count` entries from `start` is neither full nor
+    /// complete. The ledger has at least `known_count` entries, whichever head the server has chosen.
+    pub fn is_short(&self, start: Position, max_count: u32, known_count: u64) -> bool {
+        let served_count = self.head.as_ref().map_or(0, |head| head.header.entry_count);
+        let available_count = served_count.max(known_count).saturating_sub(start.0);
+        let byte_count: usize = self.entries.iter().map(|it| it.request.as_bytes().len()).sum();
+        (self.entries.len() as u64) < available_count.min(max_count.into())
+            && byte_count < MIN_FULL_RANGE_BYTES
+    }
 }
 
 impl RequestOutcome {

@@ -113,7 +113,7 @@ impl Context {
         RecordView {
             position: entry.position,
             timestamp: entry.timestamp,
-            member: consortium.find_member(&request.get_client()),
+            member: consortium.find_entry_member(entry),
             request_id: request.get_key().request_id,
             kind,
             trade_id: request.get_trade_id().to_owned(),

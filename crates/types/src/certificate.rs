@@ -131,7 +131,13 @@ impl CommitCertificate {
         let heights = member_proof.iter().map(|it| it.head.header.height);
         let newest_set =
             committee.get_set_at_height(heights.fold(self.head.header.height, Height::max));
-        let set_changes = newest_set.get_changes_after(0);
+        // A candidate signs its Match with a key that only a later set has.
+        let key = self.entry.request.get_client();
+        let naming_sets = committee
+            .iter_sets()
+            .take_while(|set| member.is_some() && set.get_number() >= newest_set.get_number());
+        let naming_set = naming_sets.take_while(|set| set.find_member_name(&key).is_some()).last();
+        let set_changes = naming_set.unwrap_or(newest_set).get_changes_after(0);
         Self { version: Self::ATTRIBUTED_VERSION, member, member_proof, set_changes, ..self }
     }
 
@@ -172,9 +178,16 @@ impl CommitCertificate {
         let committee = self.extend_committee(Arc::new(committee.clone()))?;
         Self::new(self.entry.clone(), self.merkle_path.clone(), self.head.clone())
             .verify_entry(&committee)?;
-        let member =
-            verify_member_proof(&committee, &self.entry.request.get_client(), &self.member_proof)?;
-        if member == self.member { Ok(()) } else { Err(CertificateError::Member) }
+        let key = self.entry.request.get_client();
+        let member = verify_member_proof(&committee, &key, &self.member_proof)?;
+        // Its writer may not have known the later set that names the member.
+        let may_omit_member = self.member_proof.is_empty()
+            && committee
+                .get_set_at_height(self.head.header.height)
+                .find_member_name(&key)
+                .is_none();
+        let is_valid = member == self.member || (self.member.is_none() && may_omit_member);
+        is_valid.then_some(()).ok_or(CertificateError::Member)
     }
 
     /// Like [`CommitCertificate::verify`], but only for version 1.

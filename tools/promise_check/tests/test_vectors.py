@@ -20,6 +20,8 @@ EXCLUDED_PREFIXES: tuple[str, ...] = (
 )
 # No checked history has a stream update.
 EXCLUDED_PREFIXES += ("valid/stream-", "invalid/stream-")
+# A checked history has only certificates of version 1.
+EXCLUDED_PREFIXES += ("valid/candidate-without-member",)
 
 
 def list_vectors(directory: str) -> list[str]:

@@ -141,7 +141,12 @@ class Consortium:
         entry, consortium = certificate.entry, self.copy_with_changes(certificate.set_changes)
         consortium._verify_entry(certificate.remove_attribution())
         key = entry.request.envelope.client
-        if consortium.add_member_proof(key, certificate.member_proof) != certificate.member:
+        member = consortium.add_member_proof(key, certificate.member_proof)
+        # Its writer may not have known the later set that names the member.
+        is_omitted = certificate.member is None and not certificate.member_proof
+        if is_omitted and consortium._find_admission_height(key) >= certificate.head.header.height:
+            return
+        if member != certificate.member:
             raise VerificationError(
                 "the member that the certificate names is not the one that it proves"
             )
@@ -153,6 +158,8 @@ class Consortium:
         key = certificate.entry.request.envelope.client
         member, proof = self._member_proofs.get(key, (self._initial_members.get(key), ()))
         height = max(it.head.header.height for it in (certificate, *proof))
+        # A candidate signs its Match with a key that only a later set has.
+        height = max(height, self._find_admission_height(key) + 1)
         changes = tuple(it for it in self._changes if it.entry.height < height)
         return replace(
             certificate, version=2, member=member, member_proof=proof, set_changes=changes
@@ -168,6 +175,13 @@ class Consortium:
         other._initial_members, other._member_proofs = dict(self._initial_members), {}
         other.add_changes(0, changes)
         return other
+
+    def _find_admission_height(self, key: bytes) -> int:
+        """Returns the height of the seal that made `key` a validator's, or -1 without one."""
+        for committee in self.committees:
+            if any(it.public_key == key for it in committee.validators):
+                return -1 if committee is self.committees[0] else committee.first_height - 1
+        return -1
 
     def _verify_entry(self, certificate: CommitCertificate) -> None:
         if certificate != certificate.remove_attribution():

@@ -61,7 +61,7 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             let entries = update.entries.into_iter().map(|entry| AttributedEntry {
-                member: connection.get_consortium().find_member(&entry.request.get_client()),
+                member: connection.get_consortium().find_entry_member(&entry),
                 decryption: DecryptionReport::new(&entry.request, || {
                     connection.get_consortium().decrypt_payload(&entry.request, &keys)
                 }),

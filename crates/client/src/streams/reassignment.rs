@@ -4,8 +4,9 @@ use futures::TryStreamExt;
 use kiravale_types::encoding::decode;
 use kiravale_types::receipt::SearchQuery;
 use kiravale_types::stream::{Reassignment, ReassignmentReceipt, StreamId};
-use kiravale_types::{Position, Registry};
+use kiravale_types::{CommitCertificate, Position, Registry};
 
+use crate::search_receipts::SearchReceipts;
 use crate::timeline::PageAnswer;
 use crate::{Client, Error, ValidatorClient};
 
@@ -19,16 +20,19 @@ impl Client {
         self,
         id: StreamId,
         end: Position,
+        last_record: Option<CommitCertificate>,
         mut answers: Vec<Answer>,
     ) -> Result<(Option<Reassignment>, Vec<ReassignmentReceipt>), Error> {
         if !answers.windows(2).all(|pair| is_same_claim(&pair[0], &pair[1])) {
+            let searches = &SearchReceipts::default();
             let read = |client: ValidatorClient| async move {
-                Ok(vec![client.fetch_stream_page(id, end, 1).await?.1])
+                Ok(vec![client.fetch_stream_page(id, end, 1, searches).await?.1])
             };
             let merge = |answers: &[Vec<Answer>], fault_limit| {
                 select_equal_answers(&answers.concat(), fault_limit + 1)
             };
             answers = self.read_until_agreed(read, merge).await?;
+            searches.report_omissions(last_record.as_slice()).await;
         }
         let receipts = Vec::from_iter(answers.into_iter().flatten());
         let last = match receipts.first() {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kiravale_types::{Position, PublicKey, RequestId, RequestKey, Timestamp};
 use tokio::time::sleep;
 
+use crate::progress::record_completed_step;
 use crate::reads::Reader;
 use crate::{Client, Error};
 
@@ -39,6 +40,7 @@ impl Reader {
                 true => start = middle.next(),
                 false => end = middle,
             }
+            record_completed_step();
         }
         Ok(start)
     }

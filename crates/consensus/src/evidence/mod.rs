@@ -5,6 +5,8 @@
 //! - Evidence is held, or the ledger flags a validator: complain in optimistic mode (A1), and sign
 //!   no Ready in BFT mode (S2).
 //! - The validator restarts: take the evidence from the vote log.
+//! - Evidence holds only if no later validator set exists, which a validator that lags cannot know:
+//!   let proven evidence replace it, and verify it again in each set.
 //! - The validator is flagged, or the evidence is no longer new: drop it.
 
 mod vote_history;
@@ -45,8 +47,19 @@ pub(crate) struct EvidencePool {
     epoch: Epoch,
 }
 
+/// Where evidence comes from.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum EvidenceSource {
+    /// This validator's observation, or its API, which has confirmed the validator set (T6).
+    Local,
+    Peer(ValidatorIndex),
+    VoteLog,
+}
+
 struct PendingEvidence {
     evidence: Arc<Evidence>,
+    /// False if a validator set that this validator has missed could refute it.
+    is_proven: bool,
     /// Covers its record in the vote log.
     ticket: SyncTicket,
     publish_at: Duration,
@@ -69,9 +82,10 @@ impl EvidencePool {
         self.pending.keys().copied().collect()
     }
 
-    /// Returns the validators that pending evidence in the synced vote log accuses.
+    /// Returns the validators that proven evidence in the synced vote log accuses.
     pub fn get_durably_accused(&self, env: &Environment) -> ValidatorSet {
-        let durable = self.pending.iter().filter(|(_, pending)| env.is_synced(pending.ticket));
+        let durable =
+            self.pending.iter().filter(|(_, it)| it.is_proven && env.is_synced(it.ticket));
         durable.map(|(&accused, _)| accused).collect()
     }
 
@@ -84,7 +98,7 @@ impl EvidencePool {
 
     pub fn insert_restored(&mut self, env: &mut Environment, committed: &ChainState) {
         for evidence in std::mem::take(&mut self.restored) {
-            self.insert(env, committed, evidence, None);
+            self.insert(env, committed, evidence, EvidenceSource::VoteLog);
         }
     }
 
@@ -93,14 +107,15 @@ impl EvidencePool {
         records.extend(held.cloned().map(StateRecord::Evidence).map(Record::State));
     }
 
-    /// Keeps `evidence` if it is new and valid. `from` is the peer that sent it, if one did.
+    /// Keeps `evidence` if it is new and valid.
     pub fn insert(
         &mut self,
         env: &mut Environment,
         committed: &ChainState,
         evidence: Arc<Evidence>,
-        from: Option<ValidatorIndex>,
+        source: EvidenceSource,
     ) {
+        let from = if let EvidenceSource::Peer(peer) = source { Some(peer) } else { None };
         let now = env.get_time();
         let Some(accused) = env.get_committee().find_validator(&evidence.accused) else {
             if from.is_none() && is_new(&evidence, committed, self.epoch) {
@@ -109,26 +124,38 @@ impl EvidencePool {
             return;
         };
         if from.is_some_and(|peer| now < self.ignored_until[peer.as_usize()])
-            || self.pending.contains_key(&accused)
+            || self.has_proven_evidence(accused)
         {
             return;
         }
         if !is_new(&evidence, committed, self.epoch) {
             return env.count_branch("evidence_not_new");
         }
-        if evidence.verify_in_ledger(env.get_committee()).is_err() {
+        let result = evidence.verify(env.get_committee()).map(drop);
+        let is_proven = result.is_ok() || source == EvidenceSource::Local;
+        if result.is_err_and(|error| {
+            !error.is_undecided() || evidence.verify_in_ledger(env.get_committee()).is_err()
+        }) {
             env.count_branch("evidence_invalid");
             if let Some(peer) = from {
                 self.ignored_until[peer.as_usize()] = now + INVALID_EVIDENCE_PENALTY;
             }
             return;
         }
+        if !is_proven && self.pending.contains_key(&accused) {
+            return;
+        }
         env.count_branch("evidence_accepted");
         let publish_at = if from.is_some() { now + PUBLISH_DELAY } else { now };
         env.log(Record::State(StateRecord::Evidence(evidence.clone())));
         let ticket = env.request_sync();
-        let pending =
-            PendingEvidence { evidence, ticket, publish_at, publish_delay: PUBLISH_DELAY };
+        let pending = PendingEvidence {
+            evidence,
+            is_proven,
+            ticket,
+            publish_at,
+            publish_delay: PUBLISH_DELAY,
+        };
         self.pending.insert(accused, pending);
     }
 
@@ -141,7 +168,7 @@ impl EvidencePool {
         offense: Offense,
     ) {
         if let Some(evidence) = Evidence::new(env.get_committee(), accused, offense) {
-            self.insert(env, committed, Arc::new(evidence), None);
+            self.insert(env, committed, Arc::new(evidence), EvidenceSource::Local);
         }
     }
 
@@ -171,7 +198,7 @@ impl EvidencePool {
         let (owner, statement) = (batch.get_id().owner, batch.to_statement());
         let conduct = &committed.validators[owner.as_usize()].conduct;
         let committee = env.get_committee();
-        if !self.pending.contains_key(&owner)
+        if !self.has_proven_evidence(owner)
             && conduct.flag.is_none()
             && conduct.is_batch_current(&statement.body.header)
             && committee
@@ -207,11 +234,16 @@ impl EvidencePool {
         }
     }
 
-    pub fn reindex(&mut self, indexes: &IndexMap) {
+    pub fn enter_next_set(&mut self, committee: &Committee, indexes: &IndexMap) {
+        self.pending.retain(|_, it| it.evidence.verify_in_ledger(committee).is_ok());
         let pending = std::mem::take(&mut self.pending).into_iter();
         self.pending =
             pending.filter_map(|(accused, it)| Some((indexes.map_index(accused)?, it))).collect();
         indexes.move_values(&mut self.ignored_until, Duration::default);
+    }
+
+    fn has_proven_evidence(&self, accused: ValidatorIndex) -> bool {
+        self.pending.get(&accused).is_some_and(|pending| pending.is_proven)
     }
 }
 

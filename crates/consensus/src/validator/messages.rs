@@ -10,6 +10,7 @@ use kiravale_types::{
 
 use super::Validator;
 use crate::dissemination::fetcher::MAX_FETCH_ITEM_COUNT;
+use crate::evidence::EvidenceSource;
 use crate::instance::Context;
 use crate::{FetchItem, Message, RelayHeader};
 
@@ -60,7 +61,7 @@ impl Validator {
             // The remaining messages cost signature verifications.
             _ if env.peers.is_ignored(from) => {}
             Message::Evidence(received) => {
-                evidence.insert(env, chain.get_committed(), received, Some(from))
+                evidence.insert(env, chain.get_committed(), received, EvidenceSource::Peer(from))
             }
             Message::Block(block) => self.handle_block(from, &block),
             Message::Head(head) => self.handle_head(from, &head),

@@ -47,7 +47,7 @@ impl Validator {
 
         chain.enter_next_set(state);
         switch_policy.enter_next_set(&committee, by_key);
-        evidence.reindex(by_key);
+        evidence.enter_next_set(&committee, by_key);
         self.witness.enter_next_set(own_index, by_key);
         self.recovery.enter_next_set(env, by_key);
         self.replay.enter_next_set(self.recovery.has_passed_check());

@@ -36,7 +36,7 @@ impl<'a> EvidenceFilter<'a> {
             return false;
         };
         let Some(evidence) = self.decode_new_evidence(entry) else { return false };
-        let is_valid = evidence.verify_offense(self.committee, true).is_ok();
+        let is_valid = evidence.verify_with_rules(self.committee, Some(self.rules)).is_ok();
         if is_valid {
             self.flagged.push(evidence.accused);
         } else {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::batches::InvalidBatch;
 pub use self::reads::{FalseAbsence, FalseResponse};
 pub use self::votes::are_votes_conflicting;
+use crate::governance::RuleVersion;
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::{
     BatchSummary, ChainState, Committee, CommitteeMember, ConductRecord, Digest, Epoch,
@@ -152,6 +153,16 @@ impl Evidence {
         committee: &Committee,
         is_history_complete: bool,
     ) -> Result<(), EvidenceError> {
+        self.verify_with_rules(committee, is_history_complete.then_some(RuleVersion::Current))
+    }
+
+    /// Like [`Evidence::verify_offense`]. `block_rules` are those of the block that would hold the
+    /// evidence, or `None` if `committee` may lack later sets.
+    pub fn verify_with_rules(
+        &self,
+        committee: &Committee,
+        block_rules: Option<RuleVersion>,
+    ) -> Result<(), EvidenceError> {
         if self.version != Self::VERSION {
             return Err(EvidenceError::Version(self.version));
         }
@@ -166,12 +177,10 @@ impl Evidence {
             Offense::ConflictingVotes(votes) => votes::verify_conflict(self, votes),
             Offense::ConflictingBatches(batches) => batches::verify_conflict(self, batches),
             Offense::InvalidBatch(batch) => batch.verify(self),
-            Offense::FalseResponse(response) => {
-                response.verify(self, committee, None, is_history_complete)
-            }
+            Offense::FalseResponse(response) => response.verify(self, committee, None, block_rules),
             Offense::FalseAbsence(absence) => {
                 let member = absence.verify_member(committee)?;
-                absence.response.verify(self, committee, member.as_deref(), is_history_complete)
+                absence.response.verify(self, committee, member.as_deref(), block_rules)
             }
         }
     }

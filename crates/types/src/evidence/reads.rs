@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, EvidenceError, Offense, require_offense};
-use crate::governance::verify_member_proof;
+use crate::governance::{RuleVersion, verify_member_proof};
 use crate::receipt::{FalseRead, SearchQuery, ServedContent, Verdict};
 use crate::{
     CertificateError, CertifiedHead, CommitCertificate, Committee, Digest, Entry, Height,
@@ -132,13 +132,13 @@ impl FalseResponse {
         positions.unwrap_or_default().into()
     }
 
-    /// With `is_history_complete`, a served head of an unknown validator set is a forgery.
+    /// With `block_rules`, a served head of an unknown validator set is a forgery.
     pub(super) fn verify(
         &self,
         evidence: &Evidence,
         committee: &Committee,
         signer_member: Option<&str>,
-        is_history_complete: bool,
+        block_rules: Option<RuleVersion>,
     ) -> Result<(), EvidenceError> {
         let receipt = &self.read.receipt;
         if receipt.signer != evidence.accused {
@@ -152,11 +152,17 @@ impl FalseResponse {
                 _ => EvidenceError::NoOffense("recent_head is not certified"),
             })?;
         }
-        let served_set = receipt.body.head.as_ref().map(|head| head.header.validator_set_hash);
+        // The unknown set may instead be that of the omitted entry, which the accuser chose. Earlier
+        // rules compare only its hash, which the accuser can copy from a served head of a retired set.
+        let is_served_head_forged = |hash| {
+            receipt.body.head.as_ref().zip(block_rules).is_some_and(|(head, rules)| {
+                head.header.validator_set_hash == hash
+                    && (rules <= RuleVersion::Fourth || head.verify(committee).is_err())
+            })
+        };
         match self.read.judge_with_member(committee, signer_member) {
             Verdict::Faulty(_) => Ok(()),
-            // The unknown set may instead be that of the omitted entry, which the accuser chose.
-            Verdict::Undecided(hash) if is_history_complete && served_set == Some(hash) => Ok(()),
+            Verdict::Undecided(hash) if is_served_head_forged(hash) => Ok(()),
             Verdict::Undecided(hash) => Err(EvidenceError::UnknownValidatorSet(hash)),
             Verdict::Unsigned => Err(EvidenceError::Signature),
             Verdict::Correct => Err(EvidenceError::NoOffense("the response is correct")),

@@ -4,20 +4,20 @@
 //! never approved. So a proof holds the entries that authorized the key, and those that authorized
 //! their signers, back to the genesis file.
 
+mod verification;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::verification::verify_member_proof;
 use super::{
     GovernanceAction, GovernanceEntry, GovernanceError, Proposal, Registry, RuleVersion, SetMember,
 };
 use crate::committee::compute_quorum;
 use crate::limits::MAX_KEY_REPLACEMENT_COUNT;
-use crate::{
-    CertificateError, CommitCertificate, Committee, Digest, Entry, EntryKind, Position, PublicKey,
-    Request,
-};
+use crate::{Position, PublicKey, Request};
 
 /// What a registry keeps to find the entries of each proof.
 ///
@@ -51,35 +51,6 @@ pub(super) struct ProofIndex {
 pub(super) struct Authorization {
     pub position: Position,
     pub signer: PublicKey,
-}
-
-/// What the entries of a proof establish, in ledger order.
-struct ProofState<'a> {
-    committee: &'a Committee,
-    members: BTreeMap<PublicKey, String>,
-    proposals: BTreeMap<Digest, (GovernanceAction, BTreeSet<String>)>,
-    /// Each removed member, with the number of the set at its removal.
-    removals: BTreeSet<(u64, String)>,
-}
-
-/// Returns the member that `proof`, governance entries in ledger order, shows `key` to belong to.
-/// A key of the genesis file or of a validator set needs no entry.
-pub fn verify_member_proof(
-    committee: &Committee,
-    key: &PublicKey,
-    proof: &[CommitCertificate],
-) -> Result<Option<String>, CertificateError> {
-    let (members, proposals, removals) = Default::default();
-    let mut state = ProofState { committee, members, proposals, removals };
-    for certificate in proof {
-        certificate.verify_entry(committee)?;
-        let error = CertificateError::MemberProof(certificate.entry.position);
-        state.apply_entry(&certificate.entry).ok_or(error)?;
-    }
-    match proof.windows(2).find(|pair| pair[0].entry.position >= pair[1].entry.position) {
-        Some(pair) => Err(CertificateError::MemberProof(pair[1].entry.position)),
-        None => Ok(state.find_member(key)),
-    }
 }
 
 impl Registry {
@@ -234,43 +205,6 @@ impl ProofIndex {
         } else if matches!(action, GovernanceAction::RemoveValidator { .. }) {
             self.removals = entries;
         }
-    }
-}
-
-impl ProofState<'_> {
-    fn find_member(&self, key: &PublicKey) -> Option<String> {
-        let initial = self.committee.find_member_name(key).map(str::to_owned);
-        initial.or_else(|| self.members.get(key).cloned())
-    }
-
-    /// A recorded proposal or approval was signed by an active member's governance key (R1).
-    fn apply_entry(&mut self, entry: &Entry) -> Option<()> {
-        let request = Some(&entry.request).filter(|it| it.get_kind() == EntryKind::Governance)?;
-        let signer = self.find_member(&request.get_client())?;
-        let set = self.committee.get_set_at_height(entry.height);
-        let action = match GovernanceEntry::decode(request.get_payload()).ok()? {
-            GovernanceEntry::Propose(action) => {
-                let is_own_action = action.get_self_governing_member() == Some(&signer);
-                let id = Proposal::compute_id(entry.position, &action);
-                self.proposals.insert(id, (action.clone(), [signer].into()));
-                is_own_action.then_some(action)
-            }
-            GovernanceEntry::Approve(id) => {
-                let (action, approvals) = self.proposals.get_mut(&id)?;
-                approvals.insert(signer);
-                let names =
-                    set.get_validators().iter().map(|it| (set.get_number(), it.name.clone()));
-                let active_count = names.filter(|name| !self.removals.contains(name)).count();
-                (approvals.len() >= compute_quorum(active_count.max(1))).then(|| action.clone())
-            }
-            _ => return None,
-        };
-        if let Some((key, member)) = action.as_ref().and_then(get_granted_key) {
-            self.members.insert(key, member.clone());
-        } else if let Some(GovernanceAction::RemoveValidator { member }) = action {
-            self.removals.insert((set.get_number(), member));
-        }
-        Some(())
     }
 }
 

@@ -7,11 +7,14 @@ use kiravale_types::evidence::{
     Evidence, EvidenceError, InvalidBatch, MAX_EVIDENCE_BYTES, Offense, Standing,
 };
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::RuleVersion;
 use kiravale_types::limits::{MAX_PAYLOAD_BYTES, MAX_RECEIPT_BYTES, MAX_VALIDATOR_COUNT};
-use kiravale_types::receipt::{FalseRead, ReadReceipt, ServedContent, ServedEntry};
+use kiravale_types::receipt::{
+    FalseRead, ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedSearch,
+};
 use kiravale_types::{
     Batch, CertifiedHead, Clearance, CommitCertificate, ConductRecord, Digest, Epoch, Header,
-    Height, Request, SecretKey, Signature, ValidatorIndex, Vote, VoteKind,
+    Height, Position, Request, SecretKey, Signature, ValidatorIndex, Vote, VoteKind,
 };
 
 use crate::support::{CONSORTIUM, build_certificate};
@@ -252,4 +255,43 @@ fn evidence_is_new_only_after_the_last_clearance() {
     assert_eq!(get_standings(&current, Some(clearance), 3), [Standing::New; 4]);
     let clearance = Clearance { height: height.next(), ..clearance };
     assert_eq!(get_standings(&old, Some(clearance), 3), [Standing::NotCurrent; 4]);
+}
+
+/// The accuser forges the omitted entry under a head that names the retired set of the served head.
+#[test]
+fn forged_omission_under_a_retired_sets_hash_convicts_nobody() {
+    let committee = CONSORTIUM.change_validator_set(Height(5), &[3, 2, 1, 0]).0.committee;
+    let head = CONSORTIUM.certify_single_entry(Height(1), sign_request(1, 0)).head;
+    let mut forged = CONSORTIUM.certify_single_entry(Height(9), sign_request(2, 0));
+    Arc::make_mut(&mut forged.head).votes.signatures.clear();
+    let query = SearchQuery::Request(forged.entry.request.get_key());
+    let mut read =
+        sign_receipt(head, ServedContent::Search(ServedSearch::new_empty(query, Position(1))));
+    read.omitted = Some(Box::new((&forged).into()));
+    let evidence = Evidence::from_false_read(&committee, read, None);
+    assert!(evidence.verify_in_ledger(&committee).is_err());
+    // A block of protocol 4 must have the entries that release 0.4.0 gives it.
+    assert_eq!(evidence.verify_with_rules(&committee, Some(RuleVersion::Fourth)), Ok(()));
+}
+
+/// A candidate signs its Match with a key that only the next set has.
+#[test]
+fn certificate_of_a_candidates_entry_verifies_with_and_without_the_next_set() {
+    let key = SecretKey::from_seed([9; 32]);
+    let names = CONSORTIUM.committee.get_validators().iter().map(|it| it.name.clone());
+    let members = names.zip(CONSORTIUM.validator_keys.clone()).chain([("new".into(), key.clone())]);
+    let addresses =
+        kiravale_types::Addresses { peer_address: "new:1".into(), api_address: "new:2".into() };
+    let sets = [
+        CONSORTIUM.committee.clone(),
+        CONSORTIUM.replace_validators(Height(5), members.collect(), Some(addresses)).0.committee,
+    ];
+    let content = TestConsortium::build_content(1, b"");
+    let request = Request::sign(*sets[0].get_ledger_id(), &key, &content).unwrap();
+    for reader_set in &sets {
+        let member = reader_set.find_member_name(&key.get_public_key()).map(str::to_owned);
+        let certificate = CONSORTIUM.certify_single_entry(Height(4), request.clone());
+        let certificate = certificate.with_member(member, Vec::new(), reader_set);
+        assert_eq!(sets.each_ref().map(|set| certificate.verify(set)), [Ok(()), Ok(())]);
+    }
 }

@@ -30,6 +30,10 @@ const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_LIMITED_READ_COUNT: usize = 4;
 /// More entries than one response holds.
 const MAX_RANGE_ENTRY_COUNT: u32 = 8192;
+/// A validator may send this many ranges that are neither full nor complete.
+const MAX_SHORT_RANGE_COUNT: u32 = 2;
+/// An honest range also ends before it spans 32 MiB of stored blocks, which are at least this many.
+const MIN_SPAN_BLOCK_COUNT: u64 = 1024;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -201,6 +205,8 @@ async fn scan_validator(
 ) -> Scan {
     let (mut position, mut max_count) = (positions.start, u32::MAX);
     let (mut false_response, mut root) = (None, None);
+    // The second is the first height of the previous range, if that was short.
+    let (mut short_count, mut short_height) = (0, None);
     let finding = loop {
         let count = max_count.min((positions.end - position).try_into().unwrap_or(u32::MAX));
         match client.read_range(position, count).await {
@@ -210,9 +216,24 @@ async fn scan_validator(
             }
             Ok(range) if range.entries.is_empty() => break Finding::Behind,
             Ok(range) => {
+                let height = range.entries[0].height.0;
+                short_count +=
+                    u32::from(short_height.is_some_and(|it| height < it + MIN_SPAN_BLOCK_COUNT));
+                short_height =
+                    range.is_short(Position(position), count, positions.end).then_some(height);
                 position += range.entries.len() as u64;
                 progress.inc(range.entries.len() as u64);
                 root = range.proof.map(|proof| proof.compute_prefix_roots()[1]);
+                if short_count >= MAX_SHORT_RANGE_COUNT && short_height.is_some() {
+                    if range.head.is_some_and(|head| head.header.entry_count == position) {
+                        break Finding::Behind;
+                    }
+                    let message = "its ranges are neither full nor complete".to_owned();
+                    break Finding::Unavailable(Error::Unavailable {
+                        validator: client.validator,
+                        message,
+                    });
+                }
             }
             Err(error @ (Error::FalseResponse { .. } | Error::InvalidResponse { .. })) => {
                 if count <= 1 {

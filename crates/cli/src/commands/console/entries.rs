@@ -318,7 +318,7 @@ impl Console {
             time: format_timestamp(entry.timestamp),
             kind: entry.request.get_kind(),
             streams: describe_streams(entry, &committee),
-            member: self.connection.get_consortium().find_member(&envelope.client),
+            member: self.connection.get_consortium().find_entry_member(entry),
             trade_id: envelope.trade_id,
             request_id: envelope.request_id,
             client: envelope.client,

@@ -173,12 +173,9 @@ async fn read_chunk(
     let started_at = Instant::now();
     let (range, server) = client.read_range_preferring(source, start, max_count).await?;
     let (entries, duration) = (range.entries, started_at.elapsed());
-    let mut has_source_failed = Some(server) != source;
+    let has_source_failed = Some(server) != source;
     ensure!(!entries.is_empty(), "found no entry at position {start}");
     let request_bytes = entries.iter().map(|entry| entry.request.as_bytes().len() as u64).sum();
-    // An honest response ends early only when the next entry would exceed its size.
-    has_source_failed |=
-        entries.len() < max_count as usize && request_bytes < TARGET_CHUNK_BYTES / 2;
     client.fetch_members(&entries).await?;
     let mut output = Vec::with_capacity(2 * request_bytes as usize);
     entries.iter().for_each(|entry| append_entry(entry, &client, &mut output));

@@ -95,7 +95,7 @@ impl<'a> Row<'a> {
             request_id: key.request_id,
             client: key.client,
             encryption: plaintext.as_ref().map_or("", DecryptionReport::describe_result),
-            member: client.get_consortium().find_member(&key.client).unwrap_or_default(),
+            member: client.get_consortium().find_entry_member(entry).unwrap_or_default(),
             payload: payload.unwrap_or_default(),
             payload_base64: match payload {
                 Some(_) => String::new(),

@@ -11,7 +11,7 @@ use kiravale_types::evidence::{Evidence, EvidenceError, MAX_EVIDENCE_BYTES, Stan
 use tokio::time::{Instant, sleep};
 
 use super::budget::ReadClass;
-use super::{ReadCall, ReadError};
+use super::{ReadCall, ReadError, Requester};
 use crate::api::Handlers;
 
 /// About the CPU time of the most expensive verification. The default budget pays for 15 a second.
@@ -49,20 +49,30 @@ impl Handlers {
         self.reserve_call(call, ReadClass::Essential, SUBMISSION_COST_BYTES).await?;
         let evidence: Evidence = decode(&bytes)?;
         let membership = self.context.get_membership();
-        let committee = membership.committee.clone();
-        let verify = move || Ok((evidence.verify_offense(&committee, true), evidence));
-        let verification = self.reads.threads.run_read(ReadClass::Essential, verify);
-        let (result, evidence) = verification.await.map_err(ReadError::from)?;
-        result?;
-        let accused = membership.committee.find_validator(&evidence.accused);
-        let get_standing = || {
+        let verify_offense = async |is_history_complete| {
+            let (evidence, committee) = (evidence.clone(), membership.committee.clone());
+            let verify = move || Ok(evidence.verify_offense(&committee, is_history_complete));
+            self.reads.threads.run_read(ReadClass::Essential, verify).await.map_err(ReadError::from)
+        };
+        let get_current_state = || {
             // A retired core passes evidence to no peer, and its validator may be leaving the set.
             let state = self.authority.get_state();
             let is_current = !state.is_set_retired
                 && state.registry.get_set_number() == membership.committee.get_number();
-            if !is_current {
-                return Err(EvidenceRefusal::from(ReadError::Starting));
+            is_current.then_some(state).ok_or(ReadError::Starting)
+        };
+        match verify_offense(false).await? {
+            // The set is a forgery only if this ledger has every seal that preceded the call.
+            Err(EvidenceError::UnknownValidatorSet(_)) => {
+                self.confirm_head(Requester::RegisteredKey).await?;
+                get_current_state()?;
+                verify_offense(true).await??
             }
+            result => result?,
+        }
+        let accused = membership.committee.find_validator(&evidence.accused);
+        let get_standing = || -> Result<Standing, EvidenceRefusal> {
+            let state = get_current_state()?;
             let standing = evidence.find_standing(&state, status.epoch.max(state.epoch));
             Ok(standing.ok_or(EvidenceError::UnknownKey(evidence.accused))?)
         };

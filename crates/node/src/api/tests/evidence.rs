@@ -1,12 +1,14 @@
 //! SubmitEvidence, and the SDK's submission of what its reads find.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use kiravale_client::Error;
-use kiravale_consensus::Phase;
-use kiravale_types::evidence::{MAX_EVIDENCE_BYTES, Offense, OffenseKind, Standing};
-use kiravale_types::{Digest, Epoch, Position, ValidatorIndex};
+use kiravale_consensus::{Phase, RefusalReason};
+use kiravale_types::evidence::{Evidence, MAX_EVIDENCE_BYTES, Offense, OffenseKind, Standing};
+use kiravale_types::receipt::{ReadReceipt, ServedContent};
+use kiravale_types::{Digest, Epoch, Header, Height, Position, ValidatorIndex};
 
 use super::cluster::{Cluster, LaneBehavior, wait_until};
 use crate::api::FalseHistorySettings;
@@ -96,4 +98,24 @@ async fn false_response_is_submitted_after_an_outage_of_the_other_validators() {
     tokio::time::sleep(Duration::from_secs(15)).await;
     set_phases(Phase::Voting);
     wait_until(|| count_evidence(&cluster).iter().sum::<usize>() >= 2).await;
+}
+
+/// A validator without a quorum may have missed the seal that opens the head's set.
+#[tokio::test]
+async fn head_of_an_unknown_set_is_evidence_only_at_a_confirmed_ledger() {
+    let cluster = Cluster::start().await;
+    let committee = &cluster.fixture.committee;
+    let (height, validator_set_hash) = (Height(9), Digest([9; 32]));
+    let header = Header { height, validator_set_hash, ..Header::new_genesis(committee) };
+    let head = Some(Arc::new(cluster.fixture.certify_header(header)));
+    let receipt = ReadReceipt { recent_head: Digest::ZERO, head, content: ServedContent::Head };
+    let receipt = receipt.sign(committee.get_ledger_id(), &cluster.fixture.validator_keys[0]);
+    let evidence = Evidence::from_false_read(committee, receipt.into(), None);
+    cluster.validators[1].update_status(|status| status.refusal = Some(RefusalReason::NoQuorum));
+    let [isolated, current] =
+        [1, 2].map(|it| cluster.create_client(1).select_validator(ValidatorIndex(it)));
+    let result = isolated.submit_evidence(&evidence).await;
+    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
+    assert_eq!(current.submit_evidence(&evidence).await.unwrap(), Standing::New);
+    assert_eq!(count_evidence(&cluster), [0, 0, 1, 0]);
 }

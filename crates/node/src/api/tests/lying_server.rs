@@ -7,13 +7,18 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use kiravale_client::{Client, Consortium, Error, Record, RequestOutcome};
+use kiravale_proto::decode_digests;
+use kiravale_proto::v1::get_timeline_request::Query;
 use kiravale_proto::v1::ledger_server::Ledger;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
+use kiravale_types::receipt::{ReadReceipt, SearchQuery, ServedContent, ServedEntry, ServedSearch};
 use kiravale_types::stream::{ReassignmentClaim, ReassignmentReceipt};
-use kiravale_types::{EntryKind, Position, PublicKey, RequestId, ValidatorIndex};
+use kiravale_types::{
+    Entry, EntryKind, Height, Position, PublicKey, RequestId, Timestamp, ValidatorIndex,
+};
 use parking_lot::Mutex;
 use tonic::{Request, Response, Result, Streaming};
 
@@ -49,6 +54,14 @@ pub enum Tampering {
     ReassignmentDenial,
     /// Sends no reassignment receipt, as release 0.4.0.
     ReassignmentOmission,
+    /// Like `Vote`, in the response to a head query, and signs the receipt.
+    SignedVote,
+    /// Answers a head query with the empty ledger, and signs the receipt.
+    InitialHead,
+    /// Signs a stream's page without its second record, and another trade's records as a timeline.
+    MalformedSearch,
+    /// Serves one entry per range and per page of a stream.
+    ShortPage,
 }
 
 impl Tampering {
@@ -65,6 +78,10 @@ impl Tampering {
             | Self::SharedHashCount
             | Self::ReassignmentDenial
             | Self::ReassignmentOmission
+            | Self::SignedVote
+            | Self::InitialHead
+            | Self::MalformedSearch
+            | Self::ShortPage
             | Self::OtherClient(_) => return,
         };
         let mut bytes = field.to_vec();
@@ -111,6 +128,40 @@ impl LyingService {
 
     fn get_offset(&self) -> u64 {
         u64::from(self.get_tampering() == Some(Tampering::Offset))
+    }
+
+    fn sign_receipt(&self, recent_head: &[u8], head: &[u8], content: ServedContent) -> Bytes {
+        let head = (!head.is_empty()).then(|| decode(head).unwrap());
+        let receipt = ReadReceipt { recent_head: decode(recent_head).unwrap(), head, content };
+        let context = &self.honest.0.context;
+        let signature = receipt.sign(&context.ledger_id, &context.get_membership().key).signature;
+        Bytes::copy_from_slice(&signature.0)
+    }
+
+    fn sign_search(
+        &self,
+        recent_head: &[u8],
+        query: SearchQuery,
+        start: u64,
+        page: &mut v1::Timeline,
+    ) {
+        let hash_entry = |message: &v1::Certificate| {
+            let entry = Entry {
+                position: Position(message.position),
+                height: Height(message.height),
+                timestamp: Timestamp(message.timestamp_ms),
+                request: kiravale_types::Request::parse(message.request.clone()).unwrap(),
+            };
+            ServedEntry::hash_entry(&entry, decode_digests(&message.merkle_path).unwrap())
+        };
+        let content = ServedContent::Search(ServedSearch {
+            query,
+            start: Position(start),
+            end: Position(page.end_position),
+            positions: page.positions.iter().copied().map(Position).collect(),
+            entries: page.entries.iter().map(hash_entry).collect(),
+        });
+        page.receipt_signature = self.sign_receipt(recent_head, &page.head, content);
     }
 }
 
@@ -175,7 +226,20 @@ impl Ledger for LyingService {
         mut call: Request<v1::ReadRangeRequest>,
     ) -> Result<Response<v1::EntryRange>> {
         call.get_mut().start_position += self.get_offset();
-        Ok(self.honest.read_range(call).await?.map(|it| alter_range(self.get_tampering(), it)))
+        let (tampering, message) = (self.get_tampering(), call.get_ref().clone());
+        if tampering == Some(Tampering::ShortPage) {
+            call.get_mut().max_count = message.max_count.min(1);
+        }
+        let mut range = alter_range(tampering, self.honest.read_range(call).await?.into_inner());
+        let mut head = range.head.to_vec();
+        match tampering.filter(|_| message.max_count == 0) {
+            Some(Tampering::SignedVote) => *head.last_mut().unwrap() ^= 1,
+            Some(Tampering::InitialHead) => head.clear(),
+            _ => return Ok(Response::new(range)),
+        }
+        range.receipt_signature =
+            self.sign_receipt(&message.recent_head, &head, ServedContent::Head);
+        Ok(Response::new(v1::EntryRange { head: head.into(), ..range }))
     }
 
     async fn follow(
@@ -201,14 +265,34 @@ impl Ledger for LyingService {
         if self.get_tampering() == Some(Tampering::EarlyEnd) {
             call.get_mut().end_position.get_or_insert(1);
         }
-        self.honest.get_timeline(call).await
+        let message = call.get_ref().clone();
+        let (Some(Tampering::MalformedSearch), Some(Query::TradeId(trade_id))) =
+            (self.get_tampering(), message.query)
+        else {
+            return self.honest.get_timeline(call).await;
+        };
+        call.get_mut().query = Some(Query::TradeId("other".into()));
+        let mut response = self.honest.get_timeline(call).await?;
+        let (query, start) = (SearchQuery::Trade(trade_id), message.start_position);
+        self.sign_search(&message.recent_head, query, start, response.get_mut());
+        Ok(response)
     }
 
     async fn get_stream(
         &self,
-        call: Request<v1::GetStreamRequest>,
+        mut call: Request<v1::GetStreamRequest>,
     ) -> Result<Response<v1::Timeline>> {
+        let message = call.get_ref().clone();
+        if self.get_tampering() == Some(Tampering::ShortPage) {
+            call.get_mut().max_count = 1;
+        }
         let mut page = self.honest.get_stream(call).await?.into_inner();
+        if self.get_tampering() == Some(Tampering::MalformedSearch) && page.entries.len() > 1 {
+            page.entries.remove(1);
+            page.positions.remove(1);
+            let query = SearchQuery::Stream(decode(&message.stream_id).unwrap());
+            self.sign_search(&message.recent_head, query, page.positions[0], &mut page);
+        }
         match self.get_tampering() {
             Some(Tampering::ReassignmentDenial) => {
                 let receipt: ReassignmentReceipt = decode(&page.reassignment_receipt).unwrap();

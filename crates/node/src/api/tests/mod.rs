@@ -8,6 +8,7 @@ mod credentials;
 mod drain;
 mod evidence;
 mod failover;
+mod faulty_reads;
 mod flow_control;
 mod governance;
 mod http;

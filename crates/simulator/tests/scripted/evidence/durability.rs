@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use kiravale_consensus::{Event, Message};
 use kiravale_simulator::NodeId;
-use kiravale_types::{Epoch, ValidatorIndex, VoteKind};
+use kiravale_types::evidence::Evidence;
+use kiravale_types::receipt::{ReadReceipt, ServedContent};
+use kiravale_types::status::BlockerReason;
+use kiravale_types::{Digest, Epoch, ValidatorIndex, VoteKind};
 
 use crate::governance::{pass_action, wait_for_set};
 use crate::script::{Outcome, Script, has_kind, run_bft, run_with_settings};
@@ -68,4 +71,51 @@ fn evidence_at_one_validator_commits_after_a_power_loss_on_all() {
             wait_for_conviction(script)
         },
     );
+}
+
+/// Node 0 misses a set change, and node 1 sends it a correct receipt of the next set as evidence.
+fn accuse_at_lagging_node(script: &mut Script) -> Outcome {
+    let (others, action) = ([1, 2, 3], script.prepare_rotation(1));
+    script.partition_nodes(&[0], &others);
+    pass_action(script, action, &others)?;
+    wait_for_set(script, &others, 1)?;
+    script.require_progress(&others)?;
+    let consortium = script.get_consortium();
+    let mut head = consortium.certify_header(script.read_state(2).header);
+    let sign_vote = |index| (index, consortium.sign(head.votes.body, index).signature);
+    head.votes.signatures = [0, 2, 3].map(ValidatorIndex).map(sign_vote).into();
+    head.verify(script.get_newest_set()).unwrap();
+    let (committee, head) = (&consortium.committee, Some(Arc::new(head)));
+    let receipt = ReadReceipt { recent_head: Digest::ZERO, head, content: ServedContent::Head };
+    let key = &consortium.validator_keys[ACCUSED.as_usize()];
+    let receipt = receipt.sign(committee.get_ledger_id(), key);
+    let evidence = Arc::new(Evidence::from_false_read(committee, receipt.into(), None));
+    script.push_event(0, Event::Message(ValidatorIndex(1), Message::Evidence(evidence)));
+    script.run_for_ms(100)?;
+    assert_eq!(script.count_branch("evidence_accepted"), 1);
+    Ok(())
+}
+
+#[test]
+fn accusation_that_the_next_set_refutes_is_dropped() {
+    run_bft(|script| {
+        accuse_at_lagging_node(script)?;
+        script.heal_nodes(&[0, 1, 2, 3])?;
+        wait_for_set(script, &[0], 1)?;
+        script.require_progress(&[0, 1, 2, 3])?;
+        let blockers = script.read_status(0).blockers;
+        assert!(blockers.iter().all(|it| it.reason != BlockerReason::EvidencePending));
+        Ok(())
+    });
+}
+
+#[test]
+fn undecided_accusation_displaces_no_proven_evidence() {
+    run_bft(|script| {
+        accuse_at_lagging_node(script)?;
+        submit_evidence(script, 0, Epoch(0))?;
+        script.heal_nodes(&[0, 1, 2, 3])?;
+        wait_for_set(script, &[0], 1)?;
+        wait_for_conviction(script)
+    });
 }

@@ -344,3 +344,50 @@ fn an_addition_without_a_proof_takes_effect_only_under_the_earlier_rules() {
     (1..3).for_each(|member| ledger.apply_entry(member, Entry::Approve(id)).unwrap());
     assert!(ledger.get_role(&key).is_some());
 }
+
+/// The padding has other registrations, repeated and withdrawn approvals, and unexecuted removals.
+#[test]
+fn a_padded_proof_reduces_to_a_valid_one_no_longer_than_the_registrys() {
+    for seed in 0..4 {
+        let (mut ledger, mut rng) = (Ledger::new(5), SmallRng::seed_from_u64(seed));
+        let mut clients = Vec::new();
+        for step in 1..12 {
+            let (key, member) = (derive_key(step), rng.random_range(0..4));
+            let registration = ledger.build_registration(&key, member);
+            if step == 6 {
+                ledger.pass_action(Action::RemoveValidator { member: format_name(4) }).unwrap();
+            }
+            match rng.random_range(0..4) {
+                0 => {
+                    let proven = ledger.prove_governance_key(&key, member);
+                    let action =
+                        Action::ReplaceGovernanceKey { member: format_name(member), key: proven };
+                    ledger.propose_action(member, action).unwrap();
+                    ledger.consortium.governance_keys[member] = key.clone();
+                }
+                1 => _ = ledger.propose_action(member, registration).unwrap(),
+                _ => {
+                    let id = ledger.propose_action((member + 1) % 4, registration).unwrap();
+                    for _ in 0..3 {
+                        ledger.apply_entry(member, Entry::Approve(id)).unwrap();
+                        ledger.apply_entry(member, Entry::Withdraw(id)).unwrap();
+                    }
+                    for approver in [0, 2, 3].map(|offset| (member + offset) % 4) {
+                        if ledger.get_role(&key).is_none() {
+                            ledger.apply_entry(approver, Entry::Approve(id)).unwrap();
+                        }
+                    }
+                }
+            }
+            clients.push((key.get_public_key(), member));
+        }
+        let positions = ledger.list_approval_positions();
+        let padded = Vec::from_iter(positions.into_iter().map(|it| ledger.certify_entry(it)));
+        let committee = &ledger.consortium.committee;
+        for (key, member) in clients {
+            let proof = committee.reduce_member_proof(&key, &padded).unwrap();
+            assert_eq!(verify_member_proof(committee, &key, &proof), Ok(Some(format_name(member))));
+            assert!(proof.len() <= ledger.registry.list_proof_positions(&key).len(), "seed {seed}");
+        }
+    }
+}
