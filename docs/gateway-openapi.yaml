@@ -202,9 +202,14 @@ components:
         payload_base64: { type: string, contentEncoding: base64 }
         after: { $ref: "#/components/schemas/Key" }
         recipients:
-          description: The members and auditors for whom the payload is encrypted, besides this member. Without it, every member can read the payload
-          type: array
-          items: { type: string }
+          description: The members and auditors for whom the payload is encrypted, besides this member, which names itself to encrypt for no other. A gateway with an encryption key needs this or is_plain
+          oneOf:
+            - { type: array, items: { type: string }, minItems: 1 }
+            - { type: string, description: Names separated by commas }
+        is_plain:
+          description: States that every member may read the payload. It excludes recipients
+          type: boolean
+          default: false
         streams:
           type: array
           maxItems: 8

@@ -1,8 +1,8 @@
 """docs/confidentiality.md, through the SDK."""
 
 import asyncio
+import json
 import signal
-import time
 from collections.abc import Iterator
 from dataclasses import replace
 from uuid import uuid4
@@ -55,10 +55,11 @@ def test_a_running_sender_follows_new_and_replaced_keys(ledger: Devnet) -> None:
         first_key = register_key(ledger, 1)
         old_entry = sender.submit(build_record(b"old")).entry
         next_key = register_key(ledger, 1)
-        time.sleep(10)
         new_entry = sender.submit(build_record(b"new")).entry
         own_entry = sender.submit(replace(build_record(), recipients=[])).entry
-        plain_entry = sender.submit(replace(build_record(b"plain"), recipients=None)).entry
+        plain_entry = sender.submit(
+            replace(build_record(b"plain"), recipients=None, is_plain=True)
+        ).entry
         assert sender.decrypt_payload(own_entry) == b"EUR 100"
     with open_client(ledger, 1, next_key, first_key) as reader:
         plaintexts = map(reader.decrypt_payload, [old_entry, new_entry, plain_entry])
@@ -68,9 +69,47 @@ def test_a_running_sender_follows_new_and_replaced_keys(ledger: Devnet) -> None:
             reader.decrypt_payload(entry)
 
 
+def test_ordered_records_are_encrypted_again_while_they_wait(ledger: Devnet) -> None:
+    """A quota of 0 keeps the records pending until the key is replaced."""
+    config = ClientConfig(is_ordered=True, encryption_keys=[register_key(ledger, 0)])
+    register_key(ledger, 1)
+    records = [build_record(b"%d" % it, StreamUpdate("title", it)) for it in range(30)]
+    records[1::3] = [replace(it, recipients=[]) for it in records[1::3]]
+
+    def set_quota(size_mb: int) -> None:
+        options = [f"--capacity-mb={size_mb}", f"--refill-mb-per-day={size_mb}", "--json"]
+        proposal = json.loads(ledger.run_governance(0, "propose", "set-quota", *options))
+        for member_index in [1, 2]:
+            ledger.run_governance(member_index, "approve", proposal["proposal"])
+
+    async def submit_records() -> EncryptionKey:
+        async with AsyncClient(ledger.read_consortium(), ledger.read_signer(), config) as client:
+            submissions = [await client.start_submission(it) for it in records]
+            next_key = await asyncio.to_thread(register_key, ledger, 1)
+            await asyncio.to_thread(set_quota, 50_000)
+            await asyncio.wait_for(asyncio.gather(*submissions), TIMEOUT_S)
+            return next_key
+
+    set_quota(0)
+    with open_client(ledger, 1, asyncio.run(submit_records())) as reader:
+        entries = [it.entry for it in reader.get_timeline("LC-1").entries]
+        assert len(entries) == len(records)
+        for entry, record in zip(entries, records, strict=True):
+            assert not record.recipients or reader.decrypt_payload(entry) == record.payload
+
+
 def test_a_wrong_argument_sends_nothing(ledger: Devnet) -> None:
     with pytest.raises(FormatError, match="expected X25519"):
         EncryptionKey.read_key_file(ledger.get_key_path())
+    with pytest.raises(FormatError, match=r"^path is a PKCS#11 URI, expected a key file$"):
+        EncryptionKey.read_key_file("pkcs11:token=bank?pin-value=1234")
+    with open_client(ledger, 0, register_key(ledger, 0)) as sender:
+        for record in [
+            replace(build_record(), recipients=None),
+            replace(build_record(), is_plain=True),
+        ]:
+            with pytest.raises(EncryptionError, match="`is_plain`"):
+                sender.submit(record)
     with open_client(ledger, 0) as sender:
         with pytest.raises(EncryptionError, match="has no encryption key"):
             sender.submit(build_record())

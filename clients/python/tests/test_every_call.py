@@ -359,7 +359,7 @@ def test_every_python_call_completes(ledger: Ledger) -> None:
     entry = ledger.certificate.entry
 
     def build_record() -> Record:
-        return Record(EntryKind.PAYMENT_RELEASE, "LC-new", DOCUMENT)
+        return Record(EntryKind.PAYMENT_RELEASE, "LC-new", DOCUMENT, is_plain=True)
 
     async def start_submission(client: AsyncClient) -> object:
         return await (await client.start_submission(build_record()))

@@ -1,5 +1,6 @@
 //! The `kiravale` command. `docs/cli.md` is its manual.
 
+mod arguments;
 mod attachment;
 mod commands;
 mod descriptor;
@@ -116,7 +117,7 @@ enum Command {
 }
 
 fn main() {
-    let exit_code = report_result(execute_command(Command::parse()));
+    let exit_code = report_result(execute_command(arguments::parse_arguments()));
     // A write error was reported where the command wrote.
     std::io::stdout().flush().ok();
     // Other threads may still be in a C library, such as a PKCS#11 module, and crash once its exit

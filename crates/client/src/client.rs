@@ -17,10 +17,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 pub use self::chained_calls::SubmissionBatch;
 use crate::connection::Identity;
+use crate::encryption::EncryptionError;
 use crate::evidence::submit_evidence;
 use crate::ordering::{Chains, Dependency, Scope};
 use crate::reads::Reader;
-use crate::submission::{Job, Recipient, SubmissionTask};
+use crate::submission::{Job, Recipient, SignedRecord, SubmissionTask};
 use crate::validator_client::ConnectionPool;
 use crate::{
     ClientConfig, Consortium, EntryRange, Error, RequestOutcome, Signer, Submission,
@@ -55,9 +56,11 @@ pub struct Record {
     /// States that a certificate or a read has shown each expected version. An expected version above 0
     /// needs this, `after`, or an earlier update of its stream in a [`SubmissionBatch`] or in ordered mode.
     pub version_observed: bool,
-    /// The members and auditors for whom the payload is encrypted, besides the sender's member. With
-    /// `None`, every member can read it.
+    /// The members and auditors for whom the payload is encrypted, besides the sender's member.
     pub recipients: Option<Vec<String>>,
+    /// States that every member may read the payload. A client with [`ClientConfig::encryption_keys`]
+    /// needs this or `recipients`.
+    pub is_plain: bool,
 }
 
 struct Shared {
@@ -86,6 +89,7 @@ impl Record {
             streams: Vec::new(),
             version_observed: false,
             recipients: None,
+            is_plain: false,
         }
     }
 
@@ -108,6 +112,22 @@ impl Record {
     /// Sets [`Record::recipients`].
     pub fn with_recipients(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { recipients: Some(names.into_iter().map(Into::into).collect()), ..self }
+    }
+
+    /// Sets [`Record::is_plain`].
+    pub fn with_plain_payload(self) -> Self {
+        Self { is_plain: true, ..self }
+    }
+
+    /// A forgotten `recipients` must not publish the payload of a sender that `has_encryption_key`.
+    fn check_confidentiality(&self, has_encryption_key: bool) -> Result<(), EncryptionError> {
+        match (&self.recipients, self.is_plain) {
+            (Some(_), true) => Err(EncryptionError::PlainWithRecipients),
+            (None, false) if has_encryption_key && !self.kind.is_system() => {
+                Err(EncryptionError::NoRecipients)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// A version number identifies no record: a rival may make the one that the caller expects from its own
@@ -165,8 +185,13 @@ impl Client {
             last_failure: Default::default(),
             directory_cache: Default::default(),
         });
-        let reader = Arc::new(Reader::new(ConnectionPool::new(identity, home.clone())));
-        Ok(Self::start_submitter(reader.clone(), Chains::new(reader), home))
+        Ok(Self::from_reader(Arc::new(Reader::new(ConnectionPool::new(identity, home)))))
+    }
+
+    /// Returns a client that shares only the connections of `reader`, and so keeps no other client open.
+    pub(crate) fn from_reader(reader: Arc<Reader>) -> Self {
+        let home = reader.pool.home.clone();
+        Self::start_submitter(reader.clone(), Chains::new(reader), home)
     }
 
     /// Returns a client with its own queue of submissions, which go to `home` or else to this client's
@@ -263,7 +288,7 @@ impl Client {
         }
     }
 
-    async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
+    pub(crate) async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
         let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
         Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit.into()))
     }
@@ -281,7 +306,9 @@ impl Client {
                 permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
             });
         match permit {
-            Ok(permit) => self.queue_job(request, permit.into()),
+            Ok(permit) => {
+                self.queue_job(SignedRecord { request, selected_keys: None }, permit.into())
+            }
             Err(error) => Submission::from_outcome(Err(error)),
         }
     }
@@ -361,16 +388,17 @@ impl Client {
         &self,
         record: Record,
         dependency: Dependency,
-    ) -> Result<Request, Error> {
+    ) -> Result<SignedRecord, Error> {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         record.check_after()?;
+        record.check_confidentiality(!config.encryption_keys.is_empty())?;
         let streams = self.resolve_updates(&record).await?;
         let Record { request_id, kind, trade_id, payload, after, recipients, .. } = record;
         consortium.check_author(signer.get_public_key(), kind)?;
         kind.check_trade_id(&trade_id)?;
-        let payload = match recipients {
+        let (payload, selected_keys) = match recipients {
             Some(names) => Box::pin(self.encrypt_record(request_id, &names, payload)).await?,
-            None => payload,
+            None => (payload, None),
         };
         let expires_at = Timestamp::read_system_clock().saturating_add(config.request_lifetime);
         let after = match after {
@@ -384,7 +412,9 @@ impl Client {
         let ledger_id = *consortium.get_ledger_id();
         let envelope =
             Envelope { streams, ..Envelope::new(ledger_id, signer.get_public_key(), &content)? };
-        Dependency { after, ..dependency }.sign_request(&**signer, envelope, &content.payload).await
+        let dependency = Dependency { after, ..dependency };
+        let request = dependency.sign_request(&**signer, envelope, &content.payload).await?;
+        Ok(SignedRecord { request, selected_keys })
     }
 
     async fn resolve_updates(&self, record: &Record) -> Result<Vec<EnvelopeUpdate>, Error> {
@@ -397,10 +427,10 @@ impl Client {
         Box::pin(self.resolve_member_names(resolve)).await
     }
 
-    fn queue_job(&self, request: Request, permit: Arc<OwnedSemaphorePermit>) -> Submission {
+    fn queue_job(&self, record: SignedRecord, permit: Arc<OwnedSemaphorePermit>) -> Submission {
         let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send(Job::new(request, Recipient::Caller(caller, permit)));
+        let _ = self.0.jobs.send(Job::new(record, Recipient::Caller(caller, permit)));
         submission
     }
 }

@@ -44,8 +44,8 @@ pub struct ClientConfig {
     pub submits_evidence: bool,
     /// Sees what validators sign for reads.
     pub read_observer: Option<Arc<dyn ReadObserver>>,
-    /// The current and the replaced encryption keys of the member or auditor, in any order. Only a
-    /// record with [`crate::Record::recipients`] is encrypted.
+    /// The current and the replaced encryption keys of the member or auditor, in any order. With any,
+    /// each record needs [`crate::Record::recipients`] or [`crate::Record::is_plain`].
     pub encryption_keys: Vec<EncryptionKey>,
 }
 

@@ -37,7 +37,7 @@ impl Client {
     /// Signs `entry` with a new request id.
     pub async fn sign_governance(&self, entry: &GovernanceEntry) -> Result<Request, Error> {
         let record = Record::new(EntryKind::Governance, "", entry.encode());
-        self.sign_record(record, Default::default()).await
+        Ok(self.sign_record(record, Default::default()).await?.request)
     }
 
     /// Like [`Client::submit_governance`], for an entry that any governance key has signed.
@@ -83,7 +83,8 @@ impl Client {
             None if key == request.get_client() && is_member_entry(request) => {
                 let record = Record::new(EntryKind::Governance, "", payload.clone());
                 let record = Record { request_id: request.get_key().request_id, ..record };
-                let result = self.sign_record(record, Default::default()).await;
+                let result =
+                    self.sign_record(record, Default::default()).await.map(|it| it.request);
                 result.map_err(|error| Error::GovernanceUndecided(format!("{reason}; {error}")))?
             }
             None => return Err(Error::GovernanceUndecided(reason)),
@@ -169,7 +170,7 @@ impl ValidatorClient {
         entry_count: u64,
     ) -> Result<RegistryView, Error> {
         let (view, _) = self.query_registry(clients_of, entry_count).await?;
-        Ok(RegistryView { entry_count, ..view })
+        Ok(RegistryView { entry_count, ..view }.clear_counters())
     }
 
     /// Returns the registry, and every client key that the member `clients_of` holds or held. It

@@ -36,6 +36,7 @@ mod governance;
 #[cfg(test)]
 mod handshake_tests;
 mod hedged_calls;
+mod key_renewal;
 mod last_failure;
 mod linearizable;
 mod members;

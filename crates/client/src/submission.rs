@@ -1,5 +1,7 @@
 //! The task that drives one client's [`Submitter`]: it performs its actions, and verifies replies.
 
+mod job;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -10,17 +12,16 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kiravale_flow::{
-    Action, ClientMessage, Demand, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
-    SubmitterConfig,
+    Action, ClientMessage, Demand, RefusalCause, Reply, StatusReport, Submitter, SubmitterConfig,
 };
 use kiravale_proto::v1;
-use kiravale_types::{CommitCertificate, Committee, Request, RequestId, Timestamp, ValidatorIndex};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
+pub(crate) use self::job::{Job, Recipient, SignedRecord};
 use crate::expiry::ExpiryResolver;
-use crate::ordering::EntryGuard;
-use crate::outcome::Outcome;
+use crate::key_renewal::{KeyRenewal, REFRESH_INTERVAL};
 use crate::reads::Reader;
 use crate::rejected_predecessors::{WaitingRequest, WaitingRequests, find_rejected_predecessors};
 use crate::rejections::{RejectionResolver, is_plausible};
@@ -36,22 +37,11 @@ const OUTAGE_PROBE_TICK_COUNT: usize = 8;
 /// The most replies between two polls of the submitter.
 const MAX_REPLY_BURST_COUNT: usize = 64;
 
-/// One submission.
-pub(crate) struct Job {
-    request: Request,
-    recipient: Recipient,
-}
-
-/// Where the outcome of a [`Job`] goes.
-pub(crate) enum Recipient {
-    Caller(oneshot::Sender<Outcome>, Arc<OwnedSemaphorePermit>),
-    /// The chain holds the permit.
-    Chain(EntryGuard),
-}
-
 pub(crate) struct SubmissionTask {
     reader: Arc<Reader>,
     submitter: Submitter<Job>,
+    /// Holds the pending requests that are not in `submitter`.
+    key_renewal: KeyRenewal,
     clock_origin: Instant,
     /// The validator set that the indexes of `submitter` refer to.
     committee: Arc<Committee>,
@@ -105,51 +95,6 @@ enum Event {
     SetQueryEnded(ValidatorIndex),
 }
 
-impl Job {
-    pub fn new(request: Request, recipient: Recipient) -> Self {
-        Self { request, recipient }
-    }
-
-    /// Returns whether an earlier record of its chain has failed, or a new request replaces it.
-    fn is_withdrawn(&self) -> bool {
-        matches!(&self.recipient, Recipient::Chain(entry) if entry.get_dependency().is_none())
-    }
-
-    /// The callers of a chain hold the queue of jobs open instead.
-    fn is_awaited(&self) -> bool {
-        matches!(&self.recipient, Recipient::Caller(caller, _) if !caller.is_closed())
-    }
-
-    fn send_outcome(self, result: Result<CommitCertificate, Error>) {
-        match self.recipient {
-            Recipient::Caller(caller, permit) => {
-                drop(permit);
-                // The caller may have dropped its submission.
-                let _ = caller.send(result);
-            }
-            Recipient::Chain(entry) => _ = entry.complete_entry(result),
-        }
-    }
-}
-
-impl PendingRequest for Job {
-    fn get_byte_count(&self) -> u64 {
-        self.request.as_bytes().len() as u64
-    }
-
-    fn get_request_id(&self) -> RequestId {
-        self.request.get_key().request_id
-    }
-
-    fn get_predecessor(&self) -> Option<RequestId> {
-        self.request.get_predecessor()
-    }
-
-    fn get_expires_at(&self) -> Timestamp {
-        self.request.get_expires_at()
-    }
-}
-
 impl SubmissionTask {
     pub fn new(reader: Arc<Reader>, home_member: String) -> Self {
         let (committee, home) = (
@@ -158,6 +103,7 @@ impl SubmissionTask {
         );
         Self {
             submitter: Submitter::new(build_config(&home, &committee)),
+            key_renewal: KeyRenewal::new(reader.clone()),
             clock_origin: Instant::now(),
             committee,
             home_member,
@@ -190,14 +136,19 @@ impl SubmissionTask {
         let mut set_probes = FuturesUnordered::new();
         let mut probe_timer = interval(SET_PROBE_INTERVAL);
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while is_client_alive || self.submitter.iter_requests().any(Job::is_awaited) {
-            let has_requests = self.submitter.iter_requests().next().is_some();
+        let mut refresh_timer = interval(REFRESH_INTERVAL);
+        refresh_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while is_client_alive || self.iter_jobs().any(Job::is_awaited) {
+            let has_requests = self.iter_jobs().next().is_some();
             let mut has_new_jobs = false;
             tokio::select! {
                 biased;
                 () = &mut timer, if is_timer_set => is_timer_set = false,
                 _ = probe_timer.tick(), if has_requests => set_probes.extend(self.build_set_probe()),
                 Some(()) = set_probes.next() => {}
+                _ = refresh_timer.tick(), if self.key_renewal.is_active => {
+                    self.key_renewal.refresh_directory(&self.submitter);
+                }
                 () = poll_fn(|context| self.poll_events(context)) => {}
                 job = jobs.recv(), if is_client_alive && batch_deadline.is_none() => match job {
                     Some(job) => {
@@ -215,6 +166,7 @@ impl SubmissionTask {
                     jobs.try_recv().into_iter().for_each(|job| self.push_job(job));
                 }
             }
+            self.key_renewal.withhold_outdated_jobs(&mut self.submitter);
             let actions = self.submitter.poll_actions(now, Timestamp::read_system_clock());
             if has_new_jobs {
                 batch_deadline = self.submitter.get_batch_interval(now).map(|it| now + it);
@@ -255,13 +207,21 @@ impl SubmissionTask {
 
     fn push_job(&mut self, job: Job) {
         if !job.is_withdrawn() {
-            self.submitter.push_request(job);
+            self.key_renewal.push_job(job, &mut self.submitter);
         }
+    }
+
+    fn iter_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.submitter.iter_requests().chain(self.key_renewal.iter_jobs())
     }
 
     /// Handles the next event, and after a plain certificate also those that are ready. The certificates
     /// of a block arrive together, and so share one poll of the submitter.
     fn poll_events(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let Poll::Ready(stopped) = self.key_renewal.poll_jobs(&mut self.submitter, context) {
+            stopped.into_iter().for_each(|(job, outcome)| self.complete_job(0, job, outcome));
+            return Poll::Ready(());
+        }
         for index in 0..MAX_REPLY_BURST_COUNT {
             let Poll::Ready(event) = self.poll_event(context) else {
                 return if index == 0 { Poll::Pending } else { Poll::Ready(()) };
@@ -334,7 +294,7 @@ impl SubmissionTask {
             Event::PredecessorsRejected(requests) if requests.is_empty() => {}
             Event::PredecessorsRejected(requests) => {
                 let is_selected = |job: &Job| {
-                    WaitingRequest::from_request(&job.request, &self.reader)
+                    WaitingRequest::from_request(&job.record.request, &self.reader)
                         .is_some_and(|it| requests.contains(&it))
                 };
                 for job in self.submitter.remove_requests(0, is_selected) {
@@ -362,7 +322,9 @@ impl SubmissionTask {
         if self.submitter.get_request(tag).is_some_and(Job::is_withdrawn) {
             self.submitter.remove_requests(0, Job::is_withdrawn);
         }
-        let Some(Job { request, .. }) = self.submitter.get_request(tag) else {
+        let Some(Job { record: SignedRecord { request, .. }, .. }) =
+            self.submitter.get_request(tag)
+        else {
             self.submitter.handle_reply(validator, tag, Reply::Recorded, now);
             return;
         };
@@ -464,14 +426,16 @@ impl SubmissionTask {
     fn fail_all_jobs(&mut self, error: &Error) {
         self.expiry_queries.clear();
         self.rejection_queries.clear();
-        for job in self.submitter.remove_all_requests() {
+        let jobs = self.submitter.remove_all_requests();
+        for job in jobs.into_iter().chain(self.key_renewal.remove_all_jobs()) {
             job.send_outcome(Err(error.clone()));
         }
     }
 
     fn complete_job(&mut self, tag: u64, job: Job, outcome: Result<CommitCertificate, Error>) {
         self.stalled_tick_count = 0;
-        let outcome = self.reader.pool.identity.resolve_encrypted_retry(&job.request, outcome);
+        let outcome =
+            self.reader.pool.identity.resolve_encrypted_retry(&job.record.request, outcome);
         let may_fail_successors = matches!(job.recipient, Recipient::Chain(_))
             && !matches!(outcome, Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)));
         job.send_outcome(outcome);
@@ -510,7 +474,7 @@ impl SubmissionTask {
 
     /// `tag` must be from an action of the last poll.
     fn get_request(&self, tag: u64) -> &Request {
-        &self.submitter.get_request(tag).expect("an action names a pending request").request
+        &self.submitter.get_request(tag).expect("an action names a pending request").record.request
     }
 
     fn encode_message(&self, message: ClientMessage) -> v1::SubmitRequest {

@@ -3,16 +3,19 @@
 use std::io;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kiravale_types::key_file::read_private_pem;
 use pkcs8::der::pem::PemLabel;
 use pkcs8::{EncryptedPrivateKeyInfoRef, LineEnding, PrivateKeyInfoRef, SecretDocument};
 use zeroize::Zeroizing;
 
+use crate::KeySource;
 use crate::secret::read_password;
 
 /// Reads a private key file, decrypts it if it is encrypted, and passes its PEM text to `parse_pem`.
 pub fn read_key_pem<T>(path: &Path, parse_pem: impl FnOnce(&str) -> io::Result<T>) -> Result<T> {
+    let source = KeySource::from(path.as_os_str().to_owned());
+    ensure!(source.get_path().is_some(), "{source} is a PKCS#11 URI, expected a key file");
     let key = read_decrypted_pem(path).and_then(|pem| Ok(parse_pem(&pem)?));
     key.with_context(|| format!("cannot read key file {path:?}"))
 }

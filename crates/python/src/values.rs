@@ -20,23 +20,24 @@ pub type EncodedCertificate = (EncodedEntry, Vec<u8>, Vec<u8>);
 type EncodedError = (&'static str, String, Option<EncodedCertificate>);
 
 /// A record that is extracted from a tuple of its request id, kind, trade id, payload, `after`,
-/// stream updates as JSON, recipients, and `version_observed`.
+/// stream updates as JSON, recipients, `version_observed` and `is_plain`.
 pub struct RecordArgument(pub Record);
 
 impl<'py> FromPyObject<'_, 'py> for RecordArgument {
     type Error = PyErr;
 
     fn extract(object: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
-        let (request_id, kind, trade_id, payload, after, streams, recipients, version_observed): (
-            _,
-            _,
-            _,
-            Bound<'py, PyBytes>,
-            Option<_>,
-            Option<String>,
-            _,
-            _,
-        ) = object.extract()?;
+        let (
+            request_id,
+            kind,
+            trade_id,
+            payload,
+            after,
+            streams,
+            recipients,
+            version_observed,
+            is_plain,
+        ): (_, _, _, Bound<'py, PyBytes>, Option<_>, Option<String>, _, _, _) = object.extract()?;
         // Without the copy, the client's thread would hold a Python object.
         let payload = Bytes::copy_from_slice(payload.as_bytes());
         let (request_id, kind) = (RequestId(request_id), decode_kind(kind)?);
@@ -51,6 +52,7 @@ impl<'py> FromPyObject<'_, 'py> for RecordArgument {
             streams,
             version_observed,
             recipients,
+            is_plain,
         }))
     }
 }

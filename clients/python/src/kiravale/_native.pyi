@@ -4,8 +4,11 @@ from typing import Any, Self, TypeAlias, TypedDict, final, type_check_only
 
 __all__ = ["Call", "Client", "EventRoute", "Mailbox", "SigningRequest", "Subscription"]
 
-#: The request id, kind, trade id, payload, `after`, stream updates as JSON, and recipients.
-_Record: TypeAlias = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool]
+#: The request id, kind, trade id, payload, `after`, stream updates as JSON, recipients,
+#: `version_observed` and `is_plain`.
+_Record: TypeAlias = tuple[
+    bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool, bool
+]
 
 @type_check_only
 class _Settings(TypedDict):

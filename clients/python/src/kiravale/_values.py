@@ -24,7 +24,9 @@ from kiravale.request import Entry, EntryKind, Record
 from kiravale.results import ValidatorStatus
 from kiravale.stream import StreamUpdate
 
-EncodedRecord = tuple[bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool]
+EncodedRecord = tuple[
+    bytes, int, str, bytes, bytes | None, str | None, list[str] | None, bool, bool
+]
 EncodedEntry = tuple[int, int, int, bytes]
 EncodedCertificate = tuple[EncodedEntry, bytes, bytes]
 
@@ -53,6 +55,7 @@ def encode_record(record: Record) -> EncodedRecord:
             check_text("recipient", it) for it in check_collection("recipients", record.recipients)
         ],
         check_type("version_observed", record.version_observed, bool),
+        check_type("is_plain", record.is_plain, bool),
     )
 
 

@@ -93,11 +93,13 @@ class Record:
     after: UUID | None = None
     #: Up to 8 streams. If a condition fails, none changes, and `StreamRejectedError` is raised.
     streams: Sequence[StreamUpdate] = field(default=(), hash=False)
-    #: The names for whom it is encrypted, besides the sender's member. `None` sends it plain.
+    #: The names for whom it is encrypted, besides the sender's member.
     recipients: Sequence[str] | None = field(default=None, hash=False)
     #: States that a certificate or a read has shown each expected version. One above 0 needs this,
     #: `after`, or an earlier update of its stream in the same `submit_many` or in ordered mode.
     version_observed: bool = field(default=False, kw_only=True)
+    #: States that every member may read it. With `encryption_keys`, it needs this or `recipients`.
+    is_plain: bool = field(default=False, kw_only=True)
 
     def __post_init__(self) -> None:
         # A submission checks the other fields, and needs the id to list the record as failed.

@@ -18,6 +18,8 @@ _MAX_KEY_FILE_BYTES = 4096
 
 def read_private_key(path: FilePath, password: bytes | None) -> object:
     password = None if password is None else check_bytes("password", password)
+    if str(path).strip().lower().startswith("pkcs11:"):
+        raise FormatError("path is a PKCS#11 URI, expected a key file")
     try:
         return load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
     except (ValueError, TypeError, UnsupportedAlgorithm) as error:

@@ -119,11 +119,13 @@ impl DecryptionReport {
         })
     }
 
-    /// Returns `decrypted`, `encrypted` if the reader is no recipient, or else `undecryptable`.
+    /// Returns `decrypted`, `encrypted` if the reader is no recipient, `unattributed` if the member
+    /// of the signer is not proven, or else `undecryptable`.
     pub fn describe_result(result: &Result<Bytes, DecryptionError>) -> &'static str {
         match result {
             Ok(_) => "decrypted",
             Err(DecryptionError::NotRecipient) => "encrypted",
+            Err(DecryptionError::UnknownMember) => "unattributed",
             Err(_) => "undecryptable",
         }
     }
@@ -137,7 +139,7 @@ fn decrypt_request(
     let Some(payload) = EncryptedPayload::from_request(request) else {
         return Ok(request.as_bytes().slice_ref(request.get_payload()));
     };
-    if keys.is_empty() {
+    if payload.iter_sealed_keys(keys).next().is_none() {
         return Err(DecryptionError::NotRecipient);
     }
     let context = find_context().ok_or(DecryptionError::UnknownMember)?;

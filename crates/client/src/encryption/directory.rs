@@ -9,16 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kiravale_types::governance::{EncryptionPublicKey, KeyHolder, RegistryView};
-use kiravale_types::{MemberId, RequestId};
+use kiravale_types::{Digest, MemberId, RequestId, RequestKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::{EncryptionContext, EncryptionError, EncryptionKey, encrypt_payload};
+use crate::reads::Reader;
 use crate::tasks::run_in_task;
-use crate::{Client, Error};
+use crate::{Client, Error, RequestOutcome};
 
-/// A record uses every key that was registered this long before its encryption began.
-const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(10);
+/// A request is sent for every key that was registered this long before.
+pub const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(10);
+/// A download that outlasts `MAX_DIRECTORY_AGE` is current for this long, so that a slow client progresses.
+const MIN_DIRECTORY_LIFETIME: Duration = Duration::from_secs(1);
 /// From this age a record starts a download that it does not wait for.
 const REFRESH_AGE: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -29,56 +32,75 @@ pub(crate) struct DirectoryCache {
     download_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-struct Directory {
+pub(crate) struct Directory {
     /// It reflects every entry that was certified before this time.
     requested_at: Instant,
+    expires_at: Instant,
+    ledger_id: Digest,
     sender_name: String,
     sender_id: MemberId,
+    sender_key: RegisteredKey,
     /// By the name of each member and auditor.
-    keys: HashMap<String, Result<EncryptionPublicKey, EncryptionError>>,
+    keys: HashMap<String, RegisteredKey>,
 }
+
+type RegisteredKey = Result<EncryptionPublicKey, EncryptionError>;
+
+/// The keys for which a pending request is encrypted.
+pub(crate) struct SelectedKeys {
+    pub recipients: Vec<String>,
+    /// In the order of the slots.
+    keys: Vec<EncryptionPublicKey>,
+}
+
+/// A payload, and its keys unless it can never be recorded.
+type EncryptedRecord = (Bytes, Option<Arc<SelectedKeys>>);
 
 impl Client {
     /// Fails unless this client can encrypt for each of `recipients`.
     pub async fn check_recipients(&self, recipients: &[String]) -> Result<(), Error> {
-        self.get_complete_directory(recipients).await.map(drop)
+        self.get_directory(recipients).await?.select_keys(recipients)?;
+        Ok(())
     }
 
+    /// A retry needs no key of a recipient. Its id is recorded, so its request only learns that outcome.
     pub(crate) async fn encrypt_record(
         &self,
         request_id: RequestId,
         recipients: &[String],
         plaintext: Bytes,
-    ) -> Result<Bytes, Error> {
-        let directory = self.get_complete_directory(recipients).await?;
-        let ledger_id = *self.get_consortium().get_ledger_id();
-        let context = EncryptionContext { ledger_id, member: directory.sender_id, request_id };
-        Ok(encrypt_payload(&context, &directory.select_keys(recipients)?, &plaintext)?.into())
+    ) -> Result<EncryptedRecord, Error> {
+        let directory = self.get_directory(recipients).await?;
+        let error = match directory.encrypt_record(request_id, recipients, &plaintext) {
+            Err(error) if directory.select_keys(recipients).is_err() => error,
+            result => return Ok(result?),
+        };
+        let client = self.get_reader().pool.identity.signer.get_public_key();
+        let outcome = self.get_reader().get_outcome(RequestKey { client, request_id }, None).await;
+        if let RequestOutcome::Absent(_) = outcome? {
+            return Err(error.into());
+        }
+        let own_key = self.get_encryption_keys()[0].get_public_key();
+        let names = collect_names(&directory.sender_name, recipients);
+        let keys = names.into_iter().map(|name| (name, own_key)).collect();
+        Ok((encrypt_payload(&directory.build_context(request_id), &keys, &plaintext)?.into(), None))
+    }
+
+    /// Returns a directory that was requested after this call began.
+    pub(crate) async fn fetch_directory(&self) -> Result<Arc<Directory>, Error> {
+        run_in_task(self.clone().wait_for_directory(Instant::now())).await
     }
 
     /// Only a directory from after the call began can show that a key is missing.
-    async fn get_complete_directory(&self, recipients: &[String]) -> Result<Arc<Directory>, Error> {
+    async fn get_directory(&self, recipients: &[String]) -> Result<Arc<Directory>, Error> {
         if self.get_encryption_keys().is_empty() {
             return Err(EncryptionError::NoSenderKey.into());
         }
-        let (cache, started_at) = (self.get_directory_cache(), Instant::now());
-        let cached = cache.find_directory(started_at, MAX_DIRECTORY_AGE);
+        let cached = self.get_directory_cache().get_current_directory();
         let Some(directory) = cached.filter(|it| it.select_keys(recipients).is_ok()) else {
-            let directory = run_in_task(self.clone().wait_for_directory(started_at)).await?;
-            directory.select_keys(recipients)?;
-            return Ok(directory);
+            return self.fetch_directory().await;
         };
-        if directory.requested_at.elapsed() >= REFRESH_AGE
-            && let Ok(guard) = cache.download_lock.clone().try_lock_owned()
-        {
-            let client = self.clone();
-            tokio::spawn(async move {
-                if client.download_directory().await.is_err() {
-                    sleep(RETRY_DELAY).await;
-                }
-                drop(guard);
-            });
-        }
+        self.get_reader().refresh_directory();
         Ok(directory)
     }
 
@@ -87,7 +109,8 @@ impl Client {
         let cache = self.get_directory_cache();
         let _guard = cache.download_lock.lock().await;
         loop {
-            if let Some(directory) = cache.find_directory(started_at, Duration::ZERO) {
+            let latest = cache.latest.lock().clone();
+            if let Some(directory) = latest.filter(|it| it.requested_at >= started_at) {
                 return Ok(directory);
             }
             match self.download_directory().await {
@@ -107,8 +130,16 @@ impl Client {
         let sender_name = self.find_member(signer).await?.ok_or(Error::NotAuthor(signer))?;
         let sender_id = self.get_consortium().get_committee().find_member_id(&sender_name);
         let sender_id = sender_id.ok_or(Error::NotAuthor(signer))?;
-        let keys = index_keys(&view, &sender_name, &identity.config.encryption_keys);
-        let directory = Directory { requested_at, sender_name, sender_id, keys };
+        let directory = Directory {
+            requested_at,
+            expires_at: (requested_at + MAX_DIRECTORY_AGE)
+                .max(Instant::now() + MIN_DIRECTORY_LIFETIME),
+            ledger_id: *self.get_consortium().get_ledger_id(),
+            sender_key: find_sender_key(&view, &sender_name, &identity.config.encryption_keys),
+            sender_name,
+            sender_id,
+            keys: index_keys(&view),
+        };
         *self.get_directory_cache().latest.lock() = Some(Arc::new(directory));
         Ok(())
     }
@@ -118,22 +149,62 @@ impl Client {
     }
 }
 
+impl Reader {
+    /// Starts a download if the directory has `REFRESH_AGE`, unless one is in progress.
+    pub(crate) fn refresh_directory(self: &Arc<Self>) {
+        let cache = &self.pool.identity.directory_cache;
+        let is_due =
+            cache.latest.lock().as_ref().is_none_or(|it| it.requested_at.elapsed() >= REFRESH_AGE);
+        if is_due && let Ok(guard) = cache.download_lock.clone().try_lock_owned() {
+            let client = Client::from_reader(self.clone());
+            tokio::spawn(async move {
+                if client.download_directory().await.is_err() {
+                    sleep(RETRY_DELAY).await;
+                }
+                drop(guard);
+            });
+        }
+    }
+}
+
 impl DirectoryCache {
-    fn find_directory(&self, now: Instant, max_age: Duration) -> Option<Arc<Directory>> {
-        self.latest.lock().clone().filter(|directory| now <= directory.requested_at + max_age)
+    pub fn get_current_directory(&self) -> Option<Arc<Directory>> {
+        self.latest.lock().clone().filter(|directory| Instant::now() <= directory.expires_at)
     }
 }
 
 impl Directory {
+    pub fn has_keys(&self, selected: &SelectedKeys) -> bool {
+        self.select_keys(&selected.recipients).is_ok_and(|keys| keys.values().eq(&selected.keys))
+    }
+
+    pub fn encrypt_record(
+        &self,
+        request_id: RequestId,
+        recipients: &[String],
+        plaintext: &[u8],
+    ) -> Result<EncryptedRecord, EncryptionError> {
+        let keys = self.select_keys(recipients)?;
+        let payload = encrypt_payload(&self.build_context(request_id), &keys, plaintext)?;
+        let (recipients, keys) = (recipients.to_vec(), keys.into_values().collect());
+        Ok((payload.into(), Some(Arc::new(SelectedKeys { recipients, keys }))))
+    }
+
+    fn build_context(&self, request_id: RequestId) -> EncryptionContext {
+        EncryptionContext { ledger_id: self.ledger_id, member: self.sender_id, request_id }
+    }
+
+    /// The sender's name is ambiguous like any other if it is among `recipients`.
     fn select_keys<'a>(
         &'a self,
         recipients: &'a [String],
     ) -> Result<BTreeMap<&'a str, EncryptionPublicKey>, EncryptionError> {
-        let find_key = |name: &'a str| match self.keys.get(name) {
-            Some(key) => Ok((name, key.clone()?)),
-            None => Err(EncryptionError::UnknownRecipient(name.to_owned())),
-        };
-        collect_names(&self.sender_name, recipients).into_iter().map(find_key).collect()
+        let mut keys = BTreeMap::from([(self.sender_name.as_str(), self.sender_key.clone()?)]);
+        for name in recipients {
+            let key = self.keys.get(name).cloned();
+            keys.insert(name, key.ok_or_else(|| EncryptionError::UnknownRecipient(name.clone()))??);
+        }
+        Ok(keys)
     }
 }
 
@@ -142,29 +213,29 @@ pub(super) fn collect_names<'a>(sender: &'a str, recipients: &'a [String]) -> BT
     recipients.iter().map(String::as_str).chain([sender]).collect()
 }
 
-fn index_keys(
-    view: &RegistryView,
-    sender_name: &str,
-    sender_keys: &[EncryptionKey],
-) -> HashMap<String, Result<EncryptionPublicKey, EncryptionError>> {
-    let find_key = |holder: KeyHolder, name: &str| {
-        let registered = view.encryption_keys.iter().find(|it| it.holder == holder);
-        registered.map(|it| it.encryption_key).ok_or(EncryptionError::MissingKey(name.to_owned()))
-    };
+fn find_key(view: &RegistryView, holder: KeyHolder) -> RegisteredKey {
+    let registered = view.encryption_keys.iter().find(|it| it.holder == holder);
+    let (KeyHolder::Member(name) | KeyHolder::Auditor(name)) = holder;
+    registered.map(|it| it.encryption_key).ok_or(EncryptionError::MissingKey(name))
+}
+
+fn find_sender_key(view: &RegistryView, name: &str, own_keys: &[EncryptionKey]) -> RegisteredKey {
+    let key = find_key(view, KeyHolder::Member(name.to_owned()))?;
+    match own_keys.iter().any(|it| it.get_public_key() == key) {
+        true => Ok(key),
+        false => Err(EncryptionError::SenderKey { member: name.to_owned(), key }),
+    }
+}
+
+fn index_keys(view: &RegistryView) -> HashMap<String, RegisteredKey> {
     let mut keys = HashMap::new();
     for name in view.auditors.iter().map(|auditor| &auditor.name) {
-        keys.insert(name.clone(), find_key(KeyHolder::Auditor(name.clone()), name));
+        keys.insert(name.clone(), find_key(view, KeyHolder::Auditor(name.clone())));
     }
     for name in view.members.iter().map(|member| &member.validator.name) {
-        let is_sender = name == sender_name;
-        let key = match find_key(KeyHolder::Member(name.clone()), name) {
-            _ if !is_sender && keys.contains_key(name) => {
-                Err(EncryptionError::AmbiguousRecipient(name.clone()))
-            }
-            Ok(key) if is_sender && sender_keys.iter().all(|it| it.get_public_key() != key) => {
-                Err(EncryptionError::SenderKey { member: name.clone(), key })
-            }
-            key => key,
+        let key = match keys.contains_key(name) {
+            true => Err(EncryptionError::AmbiguousRecipient(name.clone())),
+            false => find_key(view, KeyHolder::Member(name.clone())),
         };
         keys.insert(name.clone(), key);
     }

@@ -19,7 +19,7 @@ const X25519_ALGORITHM: AlgorithmIdentifierRef =
     AlgorithmIdentifierRef { oid: ObjectIdentifier::new_unwrap("1.3.101.110"), parameters: None };
 pub(super) const ENCAPSULATED_KEY_BYTES: usize = 32;
 
-/// Selects the key to try. It has no role in security.
+/// Selects the slots to try. Different keys can have the same id.
 pub(super) type KeyId = [u8; 4];
 
 /// An X25519 private key. Its `Debug` output shows only the public key.

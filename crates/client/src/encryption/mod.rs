@@ -12,7 +12,8 @@ mod tests;
 use kiravale_types::governance::EncryptionPublicKey;
 
 pub use self::decryption::DecryptionReport;
-pub(crate) use self::directory::DirectoryCache;
+pub use self::directory::MAX_DIRECTORY_AGE;
+pub(crate) use self::directory::{Directory, DirectoryCache, SelectedKeys};
 pub use self::disclosure::Disclosure;
 pub use self::key::EncryptionKey;
 pub(crate) use self::key::generate_secret;
@@ -23,6 +24,13 @@ pub use self::payload::{ContentKey, EncryptedPayload, EncryptionContext, encrypt
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum EncryptionError {
+    #[error(
+        "the sender has an encryption key, and the record has no `recipients`; name them, or set \
+         `is_plain` to let every member read the payload"
+    )]
+    NoRecipients,
+    #[error("the record has both `recipients` and `is_plain`, expected one of them")]
+    PlainWithRecipients,
     #[error("recipient {0:?} is not the name of a member or an auditor")]
     UnknownRecipient(String),
     #[error("recipient {0:?} is the name of both a member and an auditor")]

@@ -115,16 +115,15 @@ impl<'a> EncryptedPayload<'a> {
         self.slots.len()
     }
 
-    /// Returns the committed content key. Each of `keys` tries only the first slot with its id, so
-    /// a sender cannot make a reader compute 255 key agreements.
+    /// Returns the committed content key. Each of `keys` tries every slot with its id, because
+    /// another recipient can choose a key with the same id.
     pub fn open_content_key(
         &self,
         context: &EncryptionContext,
         keys: &[EncryptionKey],
     ) -> Result<ContentKey, DecryptionError> {
         let mut error = DecryptionError::NotRecipient;
-        for key in keys {
-            let Some(sealed_key) = self.find_sealed_key(key) else { continue };
+        for (key, sealed_key) in self.iter_sealed_keys(keys) {
             let bytes = key.open_message(&context.build_info(), &[], sealed_key);
             match bytes.and_then(|bytes| bytes.try_into().ok()).map(ContentKey) {
                 Some(it) if it.compute_commitment(context) == self.key_commitment => return Ok(it),
@@ -150,8 +149,15 @@ impl<'a> EncryptedPayload<'a> {
         Ok(buffer)
     }
 
-    fn find_sealed_key(&self, key: &EncryptionKey) -> Option<&'a [u8]> {
-        self.slots.iter().find_map(|slot| slot.strip_prefix(&key.id))
+    /// Iterates over each of `keys` with each slot that has its id.
+    pub(super) fn iter_sealed_keys<'k>(
+        &self,
+        keys: &'k [EncryptionKey],
+    ) -> impl Iterator<Item = (&'k EncryptionKey, &'a [u8])> {
+        let slots = self.slots;
+        keys.iter().flat_map(move |key| {
+            slots.iter().filter_map(move |slot| Some((key, slot.strip_prefix(&key.id)?)))
+        })
     }
 }
 

@@ -78,6 +78,18 @@ fn exactly_the_recipients_decrypt_and_three_with_the_sender_add_at_most_400_byte
 }
 
 #[test]
+fn a_recipient_decrypts_although_other_slots_have_its_key_id() {
+    let keys = derive_keys::<4>();
+    for key in &keys {
+        let mut payload = encrypt_for(&keys, b"paid").unwrap();
+        for index in 0..keys.len() {
+            payload[FIRST_SLOT_OFFSET + index * SLOT_BYTES..][..4].copy_from_slice(&key.id);
+        }
+        assert_eq!(decrypt_with(key, &CONTEXT, &payload), Ok(b"paid".to_vec()));
+    }
+}
+
+#[test]
 fn a_copy_in_another_record_does_not_decrypt() {
     let keys = derive_keys::<1>();
     let payload = encrypt_for(&keys, b"paid").unwrap();

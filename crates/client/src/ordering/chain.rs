@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use kiravale_types::{CommitCertificate, Request, RequestId};
+use kiravale_types::{CommitCertificate, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::failed_records::FailedRecords;
 use super::refused_updates::RefusedUpdate;
 use crate::encryption::generate_secret;
 use crate::outcome::{Outcome, send_outcome};
-use crate::submission::Job;
+use crate::submission::{Job, SignedRecord};
 use crate::{Error, Record};
 
 #[derive(Default)]
@@ -69,7 +69,7 @@ pub(crate) struct Dependency {
 }
 
 pub(super) struct SignedRequest {
-    pub request: Request,
+    pub record: SignedRecord,
     pub _permit: Arc<OwnedSemaphorePermit>,
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
@@ -193,7 +193,7 @@ impl Chain {
 
     pub fn set_request(&mut self, number: u64, signed: SignedRequest) {
         let Some(entry) = self.entries.get_mut(&number) else { return };
-        if signed.request.get_after() == entry.dependency.after {
+        if signed.record.request.get_after() == entry.dependency.after {
             entry.signed = Some(signed);
         } else {
             self.outdated_requests.push((number, signed));

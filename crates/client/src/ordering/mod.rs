@@ -24,7 +24,7 @@ use self::updates::UpdateIndex;
 pub(crate) use self::updates::{LastUpdates, Predecessors, ResultSender, Scope};
 use crate::outcome::Outcome;
 use crate::reads::Reader;
-use crate::submission::{Job, Recipient};
+use crate::submission::{Job, Recipient, SignedRecord};
 use crate::{Error, Record, Signer};
 
 /// A look-up only saves signatures, so its timeout grows with the number that it can save.
@@ -253,7 +253,7 @@ impl Chains {
         while let Some((number, revision, signed)) = chain.take_sendable_request() {
             let mut guard = self.build_guard(key, number, Error::Closed);
             guard.revision = Some(revision);
-            let job = Job::new(signed.request.clone(), Recipient::Chain(guard));
+            let job = Job::new(signed.record.clone(), Recipient::Chain(guard));
             undelivered_jobs.extend(match signed.jobs.upgrade() {
                 Some(jobs) => jobs.send(job).err().map(|error| error.0),
                 None => Some(job),
@@ -346,11 +346,11 @@ impl EntryGuard {
     /// Passes the entry's signed request to its chain, which sends it to `jobs` after earlier ones.
     pub fn set_request(
         self,
-        request: Request,
+        record: SignedRecord,
         permit: Arc<OwnedSemaphorePermit>,
         jobs: &mpsc::UnboundedSender<Job>,
     ) {
-        self.store_request(SignedRequest { request, _permit: permit, jobs: jobs.downgrade() });
+        self.store_request(SignedRequest { record, _permit: permit, jobs: jobs.downgrade() });
     }
 
     /// Returns `false` if the entry has another outcome, or a new request replaces this one.
@@ -369,10 +369,13 @@ impl EntryGuard {
         let chains = self.chains.clone();
         let _permit = chains.signing_permits.acquire().await;
         let Some(dependency) = self.get_dependency() else { return };
-        let (signer, outdated) = (&*chains.reader.pool.identity.signer, &signed.request);
+        let (signer, outdated) = (&*chains.reader.pool.identity.signer, &signed.record.request);
         match dependency.sign_request(signer, outdated.to_envelope(), outdated.get_payload()).await
         {
-            Ok(request) => self.store_request(SignedRequest { request, ..signed }),
+            Ok(request) => {
+                let record = SignedRecord { request, ..signed.record };
+                self.store_request(SignedRequest { record, ..signed });
+            }
             Err(error) => _ = self.complete_entry(Err(error)),
         }
     }

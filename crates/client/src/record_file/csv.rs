@@ -182,6 +182,7 @@ impl Header {
             after,
             streams,
             version_observed: false,
+            is_plain: false,
             recipients,
         })
     }

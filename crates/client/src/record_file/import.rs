@@ -36,6 +36,8 @@ pub struct Import {
     /// Those of the rows before `opening_row`. A collision only selects a later row.
     trade_hashes: HashSet<u64>,
     has_encrypted_row: bool,
+    /// Whether every row has [`Record::is_plain`]. Only then may a marker publish `row_sum` despite a key.
+    are_rows_plain: bool,
 }
 
 impl FromStr for ImportId {
@@ -76,6 +78,7 @@ impl Import {
             opening_row: None,
             trade_hashes: HashSet::new(),
             has_encrypted_row: false,
+            are_rows_plain: true,
         }
     }
 
@@ -97,6 +100,7 @@ impl Import {
             None => (!has_derived_id).then(hash_row),
         };
         self.has_encrypted_row |= recipients.is_some();
+        self.are_rows_plain &= record.is_plain;
         let digest = Digest::hash_value("kiravale/import-summand/v1", &(request_id, content));
         let summand = u128::from_le_bytes(RequestId::from_digest(&digest).0);
         self.row_sum = self.row_sum.wrapping_add(summand);
@@ -112,12 +116,14 @@ impl Import {
 
     /// Submits this import's opening record, and returns the one that the ledger has for its id.
     pub async fn submit_opening_record(&self, client: &Client) -> Result<CommitCertificate, Error> {
-        let (record, after) = match self.build_opening_record() {
-            _ if self.has_encrypted_row => (self.build_encrypted_marker(), None),
-            (record, label) => (record, Some(label)),
+        let submission = if self.has_encrypted_row {
+            client.queue_unordered_record(self.build_encrypted_marker()).await?
+        } else {
+            let (record, label) = self.build_opening_record();
+            let dependency = Dependency { after: Some(label), hint: None };
+            client.submit_signed(client.sign_record(record, dependency).await?.request)
         };
-        let dependency = Dependency { after, hint: None };
-        match client.submit_signed(client.sign_record(record, dependency).await?).await {
+        match submission.await {
             Err(Error::Conflict(certificate)) => Ok(*certificate),
             outcome => outcome,
         }
@@ -154,7 +160,10 @@ impl Import {
 
     /// Returns the opening record and its `after`.
     pub(super) fn build_opening_record(&self) -> (Record, RequestId) {
-        let record = self.opening_row.clone().unwrap_or_else(|| self.build_marker());
+        let record = self
+            .opening_row
+            .clone()
+            .unwrap_or_else(|| Record { is_plain: self.are_rows_plain, ..self.build_marker() });
         let label = self.derive_label(record.request_id);
         (record.with_request_id(self.id.derive_opening_id()), label)
     }

@@ -32,6 +32,12 @@ pub fn parse_keyed_record(request_id: RequestId, json: &[u8]) -> Result<Record, 
     if fields.request_id.is_some() {
         return Err("unknown field `request_id`; send it as the Idempotency-Key".into());
     }
+    // Generated clients send an empty list for an array that their caller has not set.
+    if fields.recipients.as_ref().is_some_and(Vec::is_empty) {
+        return Err("`recipients` is empty; name the sender's member to encrypt for it alone, or \
+                    omit the field and set `is_plain`"
+            .into());
+    }
     let after = fields.after.as_deref().map(parse_idempotency_key).transpose();
     let (kind, trade_id) = (parse_kind(&fields.kind)?, parse_trade_id(&fields.trade_id)?);
     Ok(Record {
@@ -43,6 +49,7 @@ pub fn parse_keyed_record(request_id: RequestId, json: &[u8]) -> Result<Record, 
         streams: fields.streams,
         version_observed: fields.version_observed,
         recipients: fields.recipients,
+        is_plain: fields.is_plain,
     })
 }
 

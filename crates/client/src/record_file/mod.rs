@@ -26,7 +26,7 @@ use self::import::{hash_content, hash_public_content};
 pub use self::keyed_record::{parse_idempotency_key, parse_keyed_record};
 use self::lines::LineReader;
 use self::stream_fields::StreamFields;
-use crate::encryption::{compute_payload_length, parse_recipients};
+use crate::encryption::{EncryptionError, compute_payload_length, parse_recipients};
 use crate::{Record, StreamUpdate, Writers};
 
 /// The message of the [`RowError`] of each row that has neither a request id nor an import id.
@@ -97,6 +97,7 @@ struct Fields {
     streams: Vec<StreamUpdate>,
     version_observed: bool,
     recipients: Option<Vec<String>>,
+    is_plain: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -119,6 +120,8 @@ struct JsonRow<'a> {
     /// `null` is an error, because an unset variable of the producer must not publish the payload.
     #[serde(default, deserialize_with = "deserialize_present")]
     recipients: Option<JsonRecipients>,
+    #[serde(default)]
+    is_plain: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -211,6 +214,9 @@ impl<R: BufRead> RecordReader<R> {
         let id_text = fields.request_id.as_deref().map(str::trim).filter(|text| !text.is_empty());
         let recipients = fields.recipients.or_else(|| self.default_recipients.clone());
         if let Some(names) = &recipients {
+            if fields.is_plain {
+                return Err(EncryptionError::PlainWithRecipients.to_string());
+            }
             compute_payload_length(payload.len(), names.len() + 1).map_err(|it| it.to_string())?;
         }
         let request_id = match id_text {
@@ -239,6 +245,7 @@ impl<R: BufRead> RecordReader<R> {
             streams: fields.streams,
             version_observed: fields.version_observed,
             recipients,
+            is_plain: fields.is_plain,
         };
         Ok(Row { line_number, record, has_derived_id: id_text.is_none(), is_text })
     }
@@ -353,6 +360,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         streams,
         version_observed,
         recipients,
+        is_plain,
     } = serde_json::from_str(line.trim_end()).map_err(describe)?;
     let payload = payload.map(RawValue::get).filter(|&it| it != "null" || payload_base64.is_none());
     let payload_base64 = payload_base64.flatten();
@@ -376,6 +384,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         streams,
         version_observed,
         recipients,
+        is_plain,
     })
 }
 

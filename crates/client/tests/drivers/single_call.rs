@@ -36,7 +36,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (entry, request) = (&certificate.entry, &certificate.entry.request);
     let (request_key, trade_id) = (request.get_key(), request.get_trade_id());
     let (request_ids, end) = ([request_key.request_id], entry.position.next());
-    let record = Record::new(request.get_kind(), "LC-new", request.get_payload().to_vec());
+    let record = Record::new(request.get_kind(), "LC-new", request.get_payload().to_vec())
+        .with_plain_payload();
     let proposal =
         GovernanceEntry::Propose(GovernanceAction::SuspendAuditor { auditor: "auditor-0".into() });
     match method.as_str() {

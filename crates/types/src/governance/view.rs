@@ -74,6 +74,15 @@ impl RegistryView {
         }
     }
 
+    /// Clears what a member's record holds only for the limits of G1. A registration in every block would
+    /// otherwise keep the views of validators at different heads from being equal.
+    pub fn clear_counters(mut self) -> Self {
+        for member in &mut self.members {
+            (member.registration_count, member.addresses_changed_at) = (0, None);
+        }
+        self
+    }
+
     /// Returns one line for each staged protocol, and one for an approved protocol.
     pub fn describe_upgrade(&self) -> Vec<String> {
         let mut names_by_protocol = BTreeMap::<u16, Vec<&str>>::new();

@@ -1,6 +1,7 @@
 //! `kiravale governance`.
 
 mod actions;
+mod encryption_keys;
 mod listing;
 mod offline;
 mod submission;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use kiravale_client::{ClientConfig, Consortium, Error};
 use kiravale_keys::KeySource;
-use kiravale_types::governance::GovernanceEntry;
+use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::{Digest, PublicKey, Role};
 use serde_json::json;
 
@@ -24,6 +25,9 @@ use crate::output::{print_json, print_line};
 
 /// Bounds the time for which an unknown outcome stays open.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
+/// The ledger cannot distinguish what a thief did with a governance key from what its member did.
+const REPLACEMENT_ADVICE: &str = "If the previous key was stolen, run `register-encryption-key` with the new \
+    one now, and check `list --clients`: an encryption key or a client that the thief registered stays valid";
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -137,6 +141,9 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
     let mut lines = vec![format!("Recorded at position {}", outcome.position)];
     lines.extend(outcome.action.iter().flat_map(listing::format_action));
     lines.extend(outcome.proposal.map(|id| format!("Proposal {id}")));
+    if let Some(GovernanceAction::ReplaceGovernanceKey { .. }) = outcome.action {
+        lines.push(REPLACEMENT_ADVICE.into());
+    }
     print_line(lines.join("\n"))
 }
 

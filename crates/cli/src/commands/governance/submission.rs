@@ -6,6 +6,7 @@ use kiravale_client::{Client, Error};
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, MemberRecord, Proposal};
 use kiravale_types::{Digest, Entry, Position, Registry, Request};
 
+use super::encryption_keys::{may_retire_key, wait_for_senders};
 use super::retry_read;
 use crate::commands::connection::Connection;
 use crate::record::format_timestamp;
@@ -52,6 +53,10 @@ pub(super) async fn submit_entry(
     // The entry may revoke the key that makes these calls.
     let head = retry_read(connection, || client.get_latest_head()).await?;
     retry_read(connection, || client.find_member(request.get_client())).await?;
+    let retires_key = match &action {
+        Some(action) => may_retire_key(connection, action).await,
+        None => false,
+    };
     let submission = client.submit_or_cancel_governance(request, cancellation);
     let outcome = connection.wait_for_response(submission).await;
     let entry = outcome.context(UNKNOWN_OUTCOME)?.map_err(|it| explain_error(it, request))?.entry;
@@ -74,7 +79,11 @@ pub(super) async fn submit_entry(
         | GovernanceEntry::StageProtocol(_)
         | GovernanceEntry::Cancel => None,
     };
-    Ok(Outcome { position, action, proposal })
+    let outcome = Outcome { position, action, proposal };
+    if retires_key {
+        wait_for_senders(connection, &outcome).await;
+    }
+    Ok(outcome)
 }
 
 /// Adds to `error` what it leaves open about `request`.

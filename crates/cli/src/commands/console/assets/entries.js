@@ -7,6 +7,7 @@ const PLACEHOLDERS = { trade: "Trade id", stream: "NAME or @MEMBER/NAME", reques
 const ENCRYPTION_DESCRIPTIONS = {
   decrypted: "Encrypted on the ledger, and decrypted with this console's key",
   encrypted: "Encrypted. Only the --encryption-key of a recipient decrypts it",
+  unattributed: "The member of its signer is not proven, which its decryption needs",
   undecryptable: "Its sender encrypted it wrongly, or copied it from another record",
 };
 const TABLE_PREVIEW_CHARACTERS = 160;
@@ -224,7 +225,7 @@ function showEntry(entry) {
     .filter(([, value]) => value)
     .flatMap(([name, value, className]) => [createElement("dt", "", name), createElement("dd", className ?? "", value)]);
   getElement("entry-fields").replaceChildren(...items);
-  setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? (["encrypted", "undecryptable"].includes(entry.encryption) ? `(${entry.encryption})` : "(binary)"));
+  setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? (["encrypted", "unattributed", "undecryptable"].includes(entry.encryption) ? `(${entry.encryption})` : "(binary)"));
   const files = [["certificate", "json"], ...(entry.kind === "rejection" ? [] : [["payload", "bin"]]), ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
   const buttons = files.map(([name, extension]) =>
     createButton("", `Download ${name}`, () =>

@@ -2,6 +2,7 @@
 
 mod input;
 mod lookup;
+mod recipients;
 mod row_states;
 mod scheduler;
 mod signer;
@@ -102,8 +103,7 @@ pub async fn submit_file(
     let signer = Arc::new(RunSigner::new(&connection.key));
     let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
     if is_encrypted {
-        let names = Vec::from_iter(checked.recipients.iter().cloned());
-        let result = connection.limit_wait(client.check_recipients(&names)).await?;
+        let result = recipients::check_recipients(connection, &client, &file, &checked).await;
         result.with_context(|| format!("{path:?} was not submitted"))?;
     }
     let states = RowStates::open_import(connection, &client, &signer, &checked).await?;

@@ -1,0 +1,87 @@
+//! A pending request, and the receiver of its outcome.
+
+use std::sync::Arc;
+
+use kiravale_flow::PendingRequest;
+use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use crate::Error;
+use crate::encryption::SelectedKeys;
+use crate::ordering::{Dependency, EntryGuard};
+use crate::outcome::Outcome;
+
+#[derive(Clone)]
+pub(crate) struct SignedRecord {
+    pub request: Request,
+    /// Present if this client has encrypted the payload, and so must keep its keys current.
+    pub selected_keys: Option<Arc<SelectedKeys>>,
+}
+
+/// One submission.
+pub(crate) struct Job {
+    pub record: SignedRecord,
+    pub(super) recipient: Recipient,
+}
+
+/// Where the outcome of a [`Job`] goes.
+pub(crate) enum Recipient {
+    Caller(oneshot::Sender<Outcome>, Arc<OwnedSemaphorePermit>),
+    /// The chain holds the permit.
+    Chain(EntryGuard),
+}
+
+impl Job {
+    pub fn new(record: SignedRecord, recipient: Recipient) -> Self {
+        Self { record, recipient }
+    }
+
+    /// Returns whether an earlier record of its chain has failed, or a new request replaces it.
+    pub fn is_withdrawn(&self) -> bool {
+        self.get_dependency().is_none()
+    }
+
+    /// Returns that of its request, unless it is withdrawn.
+    pub fn get_dependency(&self) -> Option<Dependency> {
+        match &self.recipient {
+            Recipient::Caller(..) => {
+                Some(Dependency { after: self.record.request.get_after(), hint: None })
+            }
+            Recipient::Chain(entry) => entry.get_dependency(),
+        }
+    }
+
+    /// The callers of a chain hold the queue of jobs open instead.
+    pub fn is_awaited(&self) -> bool {
+        matches!(&self.recipient, Recipient::Caller(caller, _) if !caller.is_closed())
+    }
+
+    pub fn send_outcome(self, result: Result<CommitCertificate, Error>) {
+        match self.recipient {
+            Recipient::Caller(caller, permit) => {
+                drop(permit);
+                // The caller may have dropped its submission.
+                let _ = caller.send(result);
+            }
+            Recipient::Chain(entry) => _ = entry.complete_entry(result),
+        }
+    }
+}
+
+impl PendingRequest for Job {
+    fn get_byte_count(&self) -> u64 {
+        self.record.request.as_bytes().len() as u64
+    }
+
+    fn get_request_id(&self) -> RequestId {
+        self.record.request.get_key().request_id
+    }
+
+    fn get_predecessor(&self) -> Option<RequestId> {
+        self.record.request.get_predecessor()
+    }
+
+    fn get_expires_at(&self) -> Timestamp {
+        self.record.request.get_expires_at()
+    }
+}
