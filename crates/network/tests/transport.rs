@@ -63,6 +63,8 @@ async fn transfer_frames(first: &Node, second: &mut Node) {
     assert!(frames == expected);
 }
 
+const BULK_VERSIONS: [u16; 2] = [kiravale_network::SYNC_PROTOCOL_VERSION; 2];
+
 #[tokio::test]
 async fn both_directions_change_to_datagrams_and_ignore_foreign_ones() {
     let cluster = Cluster::new(2);
@@ -233,7 +235,7 @@ async fn stalled_bulk_connection_stays_open_while_the_control_connection_works()
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
     second.wait_for_connections(1).await;
-    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
+    let hello = encode_hello(BULK_VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     for _ in 0..30 {
         control.write_all(&encode_keepalive()).await.unwrap();
@@ -253,7 +255,7 @@ async fn dead_bulk_connection_is_closed_while_the_control_connection_works() {
     let cluster = Cluster::new(3);
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
-    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
+    let hello = encode_hello(BULK_VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     let bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     second.wait_for_connections(2).await;
     // The filter drops every packet before TCP acknowledges it, like a firewall that lost the flow.
@@ -274,7 +276,7 @@ async fn silent_bulk_connection_is_closed_once_the_download_has_paused() {
     let cluster = Cluster::new(3);
     let [mut second, third] = start_downloader_and_source(&cluster).await;
     let mut control = cluster.open_control_channel().await;
-    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
+    let hello = encode_hello(BULK_VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     // Its kernel acknowledges keepalives, like a proxy that forwards nothing.
     let _bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     second.wait_for_connections(2).await;
@@ -486,7 +488,8 @@ async fn silent_connections_close_soon_after_a_long_round_trip_has_ended() {
         assert!((&mut handshake).now_or_never().is_none());
         tokio::time::sleep(HANDSHAKE_ROUND_TRIP).await;
         let mut stream = handshake.await.unwrap();
-        let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), channel as u8);
+        let versions = if channel == Channel::Bulk { BULK_VERSIONS } else { VERSIONS };
+        let hello = encode_hello(versions, cluster.get_ledger_id(), channel as u8);
         stream.write_all(&hello).await.unwrap();
         let closure = tokio::time::timeout(HANDSHAKE_ROUND_TRIP * 5 / 2, read_until_closed(stream));
         let bytes = closure.await.unwrap_or_else(|_| panic!("{channel:?} is still open"));
@@ -561,7 +564,7 @@ async fn unused_bulk_connection_is_closed_if_it_stays_silent_after_a_request() {
     let cluster = Cluster::new(2);
     let mut second = cluster.start_node(SECOND);
     let mut control = cluster.open_control_channel().await;
-    let hello = encode_hello(VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
+    let hello = encode_hello(BULK_VERSIONS, cluster.get_ledger_id(), Channel::Bulk as u8);
     let mut bulk = cluster.dial_second(cluster.get_key(FIRST), &hello).await.unwrap();
     second.wait_for_connections(2).await;
     let mut keep_control_open = async || {
