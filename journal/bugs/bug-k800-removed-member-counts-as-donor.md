@@ -13,6 +13,9 @@ that stops between its vote for a seal and the commit has the same effect, for e
 - A removed member stores the new set in `vote-log/`, so its copy proves it.
 - Donors were matched by member name. The old machine of a member that was rebuilt with a new key, or removed and added again, stood for its lost log. A retired key's log now counts only if it has entered the set.
 
+**A failed first attempt.** The check of a seal's set still matched donors by name. A second model-made test lost a record with the old machine of a rotated member, stopped before it saw
+the seal commit. The seal must now name the donor's key (`log_of_a_key_that_a_seal_retires_is_no_donor_of_the_next_set`).
+
 **Rejected.** Refusing every log with a seal. A loss during a set change could then never be repaired, although no certificate of the seal may exist.
 
 **Cost.** Some choices of donors that were safe are refused: with a seal that never committed, or with a donor that was down during its own rotation.

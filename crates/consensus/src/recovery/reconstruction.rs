@@ -40,7 +40,7 @@ pub enum ReconstructionError {
     )]
     TooFewDonors { found: usize, expected: usize },
     #[error(
-        "the donor logs hold a seal, so validator set {set_number} may have certified records; {found} of its members are donors, expected at least {expected}"
+        "the donor logs hold a seal, so validator set {set_number} may have certified records; {found} of its keys belong to donors, expected at least {expected}"
     )]
     TooFewDonorsInNextSet { set_number: u64, found: usize, expected: usize },
 }
@@ -143,8 +143,10 @@ fn check_next_set(
     let Some(change) = change.filter(|it| it.number > committee.get_number()) else {
         return Ok(());
     };
-    let names = donors.iter().map(|donor| &committee.get_validators()[donor.as_usize()].name);
-    let found = names.filter(|&name| change.validators.iter().any(|it| it.name == *name)).count();
+    // A member's new key may have voted on another machine, so its name does not suffice.
+    let keys = donors.iter().filter_map(|donor| committee.get_public_key(donor));
+    let is_in_next_set = |key| change.validators.iter().any(|it| it.keys.public_key == key);
+    let found = keys.filter(|&&key| is_in_next_set(key)).count();
     let expected = change.get_weak_quorum();
     if found < expected {
         let set_number = change.number;

@@ -151,6 +151,20 @@ fn every_choice_of_donors_is_safe_after_a_rotation() {
     sweep_donors(4, Change::Rotation);
 }
 
+/// The donor's log ends before the seal commits, so its member's new key may have voted on another machine.
+#[test]
+fn log_of_a_key_that_a_seal_retires_is_no_donor_of_the_next_set() {
+    let check_donors = |script: &mut Script| {
+        change_set_and_stop(script, Change::Rotation, false)?;
+        let error = script.derive_log(3, &[ABSENT, LEAVING]).unwrap().err();
+        let expected =
+            ReconstructionError::TooFewDonorsInNextSet { set_number: 1, found: 1, expected: 2 };
+        assert_eq!(error, Some(expected));
+        Ok(())
+    };
+    run_with_seed(4, 0, |settings| settings.parameters.pin_bft_mode = true, check_donors);
+}
+
 /// The member's new key has voted on a rebuilt machine, whose log is lost.
 #[test]
 fn log_of_a_retired_key_is_no_donor_unless_it_has_entered_the_set() {
