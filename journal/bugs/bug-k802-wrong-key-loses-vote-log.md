@@ -19,3 +19,6 @@ directory whose `ledger/` and `vote-log/` are both another validator's, need the
 
 **Tests.** `refused_starts.rs` in `crates/node/tests/cluster`, `start_with_the_retired_key_keeps_the_secret_file` and
 `key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret`.
+
+**A failed first attempt.** A running process took any pair of key files for a rotation. A second model-made test wrote the files of an earlier rotation again, and a recovery then wrapped
+the secret by a retired key. Another key is now accepted only as the successor of the loaded one (`key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process`).

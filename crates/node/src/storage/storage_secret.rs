@@ -67,10 +67,8 @@ impl SecretFile {
         let previous_key = std::mem::replace(&mut loaded.public_key, public_key);
         // The key file may have been overwritten since the last load. The right key could not unwrap
         // a secret that the wrong one has wrapped.
-        let is_rotation = keys.retired.is_some()
-            || committee.find_validator(&public_key).is_some()
-                && committee.find_member(&public_key).map(|it| it.id)
-                    == committee.find_member(&previous_key).map(|it| it.id);
+        let is_rotation = keys.retired.map(SecretKey::get_public_key) == Some(previous_key)
+            || is_later_key(committee, &public_key, &previous_key);
         ensure!(
             public_key == previous_key || is_rotation,
             "{} now holds the key {public_key}, expected {previous_key}",
@@ -194,6 +192,17 @@ impl SecretFile {
     fn get_path(&self) -> PathBuf {
         self.data_path.join(SECRET_FILE)
     }
+}
+
+/// Returns whether `key` has succeeded `previous_key` as one member's validator key.
+fn is_later_key(committee: &Committee, key: &PublicKey, previous_key: &PublicKey) -> bool {
+    let find_last_set = |key| {
+        let mut sets = committee.iter_sets();
+        sets.find(|set| set.find_validator(key).is_some()).map(Committee::get_number)
+    };
+    let find_member_id = |key| committee.find_member(key).map(|member| member.id);
+    find_last_set(key) > find_last_set(previous_key)
+        && find_member_id(key) == find_member_id(previous_key)
 }
 
 #[cfg(all(test, feature = "fault-injection"))]

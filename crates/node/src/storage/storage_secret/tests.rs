@@ -232,6 +232,29 @@ fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() 
 }
 
 #[test]
+fn key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process() {
+    let test = PendingRotation::new(true);
+    let (path, first_set) = (test.directory.path(), &test.consortium);
+    let write_key = |name: &str, key: &SecretKey| {
+        _ = fs::remove_file(path.join(name));
+        write_key_file(&path.join(name), key).unwrap();
+    };
+    let names = first_set.committee.get_validators().iter().map(|it| it.name.clone());
+    let mut members = Vec::from_iter(names.zip(first_set.validator_keys.clone()));
+    members[0].1 = SecretKey::generate();
+    let next_set = first_set.replace_validators(kiravale_types::Height(1), members, None).0;
+    let directory = DataDirectory::open(path).unwrap();
+    directory.load_keys(&first_set.committee).unwrap();
+    write_key(DataDirectory::NEXT_KEY_FILE, &next_set.validator_keys[0]);
+    let secret = directory.load_keys(&next_set.committee).unwrap().storage;
+
+    write_key(DataDirectory::KEY_FILE, &SecretKey::generate());
+    write_key(DataDirectory::NEXT_KEY_FILE, &first_set.validator_keys[0]);
+    assert!(directory.load_keys(&next_set.committee).is_err());
+    assert!(test.has_record_under(&secret));
+}
+
+#[test]
 fn process_keeps_its_secret_and_restores_the_file() {
     let test = PendingRotation::new(true);
     let (path, committee) = (test.directory.path().join(SECRET_FILE), &test.consortium.committee);
