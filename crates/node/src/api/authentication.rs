@@ -114,11 +114,18 @@ impl Authenticator {
             |now| claims.check_expiry(now).map(|()| claims.expires_at.duration_since(now));
         let lifetime = check_expiry(now.system_time).or_else(|_| check_expiry(now.time))?;
         let deadline = Instant::now() + lifetime;
+        // The refusal of a role, and its delay, would tell anybody whether a key is registered.
+        let is_cached = self.signatures.lock().valid_tokens.contains(&(claims, signature));
+        if !is_cached {
+            self.verify_signature(claims, signature).await?;
+        }
         let role = self.handlers.decide_role(&key).await.map_err(|refusal| match refusal {
             KeyRefusal::Unregistered => TokenError::UnknownKey(key).into(),
             KeyRefusal::Undecided => AuthenticationError::UndecidedKey(key),
         })?;
-        self.verify_signature(claims, signature).await?;
+        if !is_cached {
+            self.cache_token(claims, signature);
+        }
         let name = self.handlers.find_member(&key);
         let member =
             name.and_then(|it| self.handlers.authority.get_newest_set().find_member_id(&it));
@@ -130,20 +137,20 @@ impl Authenticator {
         claims: AccessClaims,
         signature: Signature,
     ) -> Result<(), TokenError> {
-        if self.signatures.lock().valid_tokens.contains(&(claims, signature)) {
-            return Ok(());
-        }
         if self.signatures.lock().failure_count >= MAX_FAILURE_COUNT {
             let _connection_guard = self.verification_queue.lock().await;
             let _listener_guard = self.handlers.verification_queue.lock().await;
             sleep(PACED_VERIFICATION_INTERVAL).await;
         }
-        let result = claims.verify_signature(&self.handlers.context.ledger_id, &signature);
+        // Anybody can sign with a new key, so a token counts as a failure until its role is known.
+        self.signatures.lock().failure_count += 1;
+        claims.verify_signature(&self.handlers.context.ledger_id, &signature)
+    }
+
+    fn cache_token(&self, claims: AccessClaims, signature: Signature) {
         let mut signatures = self.signatures.lock();
-        result.inspect_err(|_| signatures.failure_count += 1)?;
         signatures.failure_count = 0;
         signatures.valid_tokens.truncate(MAX_CACHED_TOKEN_COUNT - 1);
         signatures.valid_tokens.push_front((claims, signature));
-        Ok(())
     }
 }

@@ -120,6 +120,21 @@ async fn an_earlier_sdk_is_told_to_upgrade() {
 }
 
 #[tokio::test]
+async fn a_token_with_a_false_signature_does_not_show_whether_its_key_is_registered() {
+    let cluster = Cluster::start().await;
+    let (claims, signer) = (build_claims(&cluster), SecretKey::generate());
+    let mut messages = Vec::new();
+    for caller in [claims.caller, SecretKey::generate().get_public_key()] {
+        let ledger_id = cluster.fixture.committee.get_ledger_id();
+        let token = sign_token(AccessClaims { caller, ..claims }, &signer, ledger_id);
+        let call = build_call(v1::FollowRequest::default(), &token);
+        let status = open_stub(&cluster).await.follow(call).await.unwrap_err();
+        messages.push((status.code(), status.message().to_owned()));
+    }
+    assert_eq!(messages[0], messages[1]);
+}
+
+#[tokio::test]
 async fn only_a_current_token_of_a_registered_key_for_this_validator_is_accepted() {
     let cluster = Cluster::start().await;
     let TestConsortium { client_keys, validator_keys, committee, .. } = &cluster.fixture;
