@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Browser, Page, Route, ViewportSize, expect, sync_playwright
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
 from system_tests.test_reassignment import reassign_new_stream
 
@@ -496,3 +497,15 @@ def test_suspension_is_shown_with_its_proposal(devnet: Devnet, page: Page) -> No
     expect(page.locator("#validators li").nth(2)).to_contain_text("suspended")
     expect(page.locator("#entries")).to_contain_text("action: suspend_validator member: member-2")
     expect(page.locator("#entries")).to_contain_text("approval of proposal")
+
+
+@mark_open_bug("K885")
+def test_the_dialog_of_a_rejection_has_no_badge_of_success(devnet: Devnet, page: Page) -> None:
+    record = ["submit", "--kind=payment_release", "--trade-id=K885", "--payload=x", "--stream=K885"]
+    position = devnet.run_json_command(*record, "--expected-version=0")["entry"]["position"]
+    devnet.run_command("kiravale", *record, "--expected-version=0", expected_code=5)
+    search_entries(page, "position", str(position + 1))
+    page.locator("#entries button").click()
+    expect(page.locator("#entry-fields")).to_contain_text("rejection", ignore_case=True)
+    badges = page.locator("dialog .badge:visible").all_inner_texts()
+    require_promise(badges != ["Proof verified"], f"the badges are {badges}")

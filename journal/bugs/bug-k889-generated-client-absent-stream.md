@@ -1,0 +1,11 @@
+# K889: a generated Java client cannot read an absent stream (open)
+
+**Found by.** A model-made test on real processes.
+
+**Symptom.** Its deserializer refuses `"writers": null`.
+
+**Cause.** The specification nests a `oneOf` in a nullable one. The test checks that form, and does not run the generator.
+
+**Fix.** None was tried yet.
+
+**Test.** `test_the_specification_nests_no_alternative_in_a_nullable_one` in `system_tests/test_gateway_bugs.py` is the expected failure.

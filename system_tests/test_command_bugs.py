@@ -1,0 +1,101 @@
+"""Open bugs of the commands of members and auditors."""
+
+import json
+import signal
+import subprocess
+from uuid import uuid4
+
+from system_tests.expected_failures import mark_open_bug, require_promise
+from system_tests.support import EXECUTABLE, SDK_PYTHON, TIMEOUT_S, Devnet
+from system_tests.test_key_rotation import rotate_key
+from system_tests.test_keys import RECORD_OPTIONS
+
+
+def run_script(devnet: Devnet, script: str) -> subprocess.CompletedProcess[str]:
+    """Unlike `Devnet.run_script`, it accepts any exit status."""
+    return subprocess.run(
+        ["bash", "-c", script],
+        cwd=devnet.working_directory,
+        env=devnet.environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+    )
+
+
+@mark_open_bug("K881")
+def test_verify_completes_a_compact_certificate(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    with devnet.register_temporary_client() as key_path:
+        rotate_key(devnet, 3)
+        options = (f"--key={key_path}", "--certificate-output=full.json")
+        devnet.run_json_command("submit", *RECORD_OPTIONS, *options)
+    devnet.run_script("""
+        jq '.set_changes = []' full.json > compact.json
+        kiravale verify compact.json --certificate-output output.json""")
+    result = run_script(devnet, "kiravale verify output.json --validator-sets absent.json")
+    require_promise(result.returncode == 0, result.stderr)
+
+
+@mark_open_bug("K882")
+def test_an_interrupted_subscription_with_an_end_fails(devnet: Devnet) -> None:
+    devnet.submit_record("K882", "x")
+    command = [str(EXECUTABLE), "subscribe", "--until=2200-01-01"]
+    with subprocess.Popen(
+        command, cwd=devnet.working_directory, env=devnet.environment, stdout=subprocess.PIPE
+    ) as process:
+        assert process.stdout and process.stdout.readline()
+        process.send_signal(signal.SIGTERM)
+        require_promise(process.wait(TIMEOUT_S) != 0, "the exit status is 0")
+
+
+@mark_open_bug("K884")
+def test_a_piped_password_opens_two_keys(devnet: Devnet) -> None:
+    devnet.run_script("""
+        openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out signing.pem -passout pass:secret
+        openssl genpkey -algorithm X25519 -aes-256-cbc -pass pass:secret -out encryption.pem
+        echo secret > password""")
+    devnet.submit_record("K884", "x")
+    command = "kiravale timeline K884 --key signing.pem --encryption-key encryption.pem"
+    devnet.run_script(f"KIRAVALE_KEY_PASSWORD_FILE=password {command}")
+    result = run_script(devnet, f"echo secret | KIRAVALE_KEY_PASSWORD_FILE=/dev/stdin {command}")
+    require_promise(result.returncode == 0, result.stderr)
+
+
+@mark_open_bug("K886")
+def test_both_verifiers_have_the_same_options(devnet: Devnet) -> None:
+    python_help = devnet.run_command(SDK_PYTHON, "-m", "kiravale", "verify", "--help")
+    options = ["--encryption-key", "--attachment", "--compact"]
+    assert all(it in devnet.run_command("kiravale", "verify", "--help") for it in options)
+    missing_options = [it for it in options if it not in python_help]
+    require_promise(not missing_options, f"Python's verifier lacks {missing_options}")
+
+
+@mark_open_bug("K887")
+def test_an_encryption_key_is_registered_from_its_public_file(devnet: Devnet) -> None:
+    devnet.run_script("openssl genpkey -algorithm X25519 | openssl pkey -pubout -out key.pub")
+    governance = f"kiravale governance --key {devnet.get_governance_key(1)}"
+    result = run_script(devnet, f"{governance} register-encryption-key key.pub")
+    require_promise(result.returncode == 0, result.stderr)
+
+
+@mark_open_bug("K900")
+def test_an_auditor_gets_the_certificate_of_a_rejection(devnet: Devnet) -> None:
+    submission = ("submit", *RECORD_OPTIONS, "--stream=K900", "--expected-version=0")
+    option = f"--request-id={uuid4()}"
+    devnet.run_json_command(*submission)
+    devnet.run_command("kiravale", *submission, option, expected_code=5)
+    result = run_script(devnet, f"kiravale get {option} --key {devnet.path}/keys/auditor-0.key")
+    require_promise(result.returncode == 5, result.stderr)
+
+
+@mark_open_bug("K904")
+def test_the_timeout_of_a_file_names_an_exhausted_quota(devnet: Devnet) -> None:
+    quota = "--refill-mb-per-day 0 --capacity-mb 0"
+    devnet.pass_proposal(f"propose set-quota --member member-3 {quota}", [0, 1, 2])
+    row = {"kind": "payment_release", "trade_id": "LC-1", "payload": "x"}
+    (devnet.working_directory / "row.jsonl").write_text(json.dumps(row))
+    options = ("--import-id=K904", "--timeout-s=3", f"--key={devnet.path}/keys/client-3.key")
+    error = devnet.run_failing_command("submit", "--file=row.jsonl", *options)
+    assert "timeout" in error
+    require_promise("QuotaExhausted" in error, error)

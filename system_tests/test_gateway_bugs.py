@@ -1,0 +1,150 @@
+"""Open bugs of the gateway."""
+
+import json
+import re
+import subprocess
+import time
+from pathlib import Path
+
+from system_tests.expected_failures import mark_open_bug, require_promise
+from system_tests.gateway import OPENAPI, Gateway, iter_events
+from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
+from system_tests.test_keys import RECORD_OPTIONS, build_uri, token_directory
+from system_tests.test_proxies import NGINX_CONFIG, run_proxy
+
+__all__ = ["token_directory"]
+
+RECORD = {"kind": "payment_release", "trade_id": "LC-1", "payload": "x"}
+
+
+@mark_open_bug("K877")
+def test_an_error_event_repeats_the_id_from_which_to_resume(devnet: Devnet) -> None:
+    with Gateway(devnet) as gateway:
+        position = str(gateway.submit_record("K877")["position"])
+        with gateway.open_call("/v1/events", last_event_id=position) as response:
+            gateway.process.terminate()
+            last_event = list(iter_events(response))[-1]
+    assert last_event["event"] == "error"
+    require_promise(last_event.get("id") == position, f"the last event is {last_event}")
+
+
+@mark_open_bug("K878")
+def test_an_outage_does_not_close_an_event_source(new_devnet: Devnet) -> None:
+    """EventSource reconnects after no other status than 200."""
+
+    def is_outage_reported() -> bool:
+        with gateway.open_call("/readyz") as response:
+            return response.status == 503 and b"yet" not in response.read()
+
+    with new_devnet.pause_validators(2, 3), Gateway(new_devnet) as gateway:
+        wait_until(is_outage_reported)
+        with gateway.open_call("/v1/events") as response:
+            require_promise(response.status == 200, f"the status is {response.status}")
+
+
+@mark_open_bug("K879")
+def test_signing_resumes_after_a_token_outage(devnet: Devnet, token_directory: Path) -> None:
+    def submit_record() -> int:
+        return gateway.call_route("/v1/records", RECORD, "POST", idempotency_key="K879")[0]
+
+    with Gateway(devnet, f"--key={build_uri('token=Bank%200;object=payments')}") as gateway:
+        gateway.submit_record("before the outage")
+        moved_directory = token_directory.rename(token_directory.with_suffix(".moved"))
+        try:
+            assert submit_record() == 503
+        finally:
+            moved_directory.rename(token_directory)
+        statuses = []
+        for _ in range(5):
+            time.sleep(1)
+            statuses.append(submit_record())
+        require_promise(200 in statuses, f"the statuses are {statuses}")
+
+
+@mark_open_bug("K880")
+def test_the_unit_does_not_repeat_a_rejected_pin(devnet: Devnet, token_directory: Path) -> None:
+    (token_directory.parent / "wrong-pin.txt").write_text("wrong")
+    key = build_uri("token=Bank%200;object=payments", "pin-source=file:wrong-pin.txt")
+    # It creates the token file.
+    Gateway(devnet)
+    command = [str(EXECUTABLE), "gateway", "--token-file=gateway-tokens", f"--key={key}"]
+    result = subprocess.run(
+        command,
+        cwd=devnet.working_directory,
+        env=devnet.environment,
+        capture_output=True,
+        timeout=TIMEOUT_S,
+    )
+    assert b"PIN" in result.stderr
+    unit = (REPOSITORY / "deploy/kiravale-gateway.service").read_text()
+    final_statuses = " ".join(re.findall("RestartPreventExitStatus=(.*)", unit)).split()
+    require_promise(str(result.returncode) in final_statuses, "systemd restarts the gateway")
+
+
+@mark_open_bug("L2")
+def test_a_revoked_key_is_not_reported_as_an_outage(devnet: Devnet) -> None:
+    devnet.run_json_command("keygen", "revoked.key")
+    governance = ("governance", f"--key={devnet.get_governance_key(0)}")
+    devnet.run_json_command(*governance, "register-client", "revoked.key")
+    with Gateway(devnet, "--key=revoked.key") as gateway:
+        gateway.submit_record("before the revocation")
+        devnet.run_json_command(*governance, "revoke-client", "revoked.key")
+        for index in range(2):
+            status, body = gateway.call_route(
+                "/v1/records", RECORD, "POST", idempotency_key=f"L2/{index}"
+            )
+    assert status != 200
+    require_promise(body["error"] not in ("unavailable", "timeout"), f"the answer is {body}")
+
+
+@mark_open_bug("K888")
+def test_nginx_reaches_a_gateway_with_tls_as_the_manual_says(devnet: Devnet) -> None:
+    devnet.run_script("openssl req -x509 -newkey ed25519 -noenc -keyout k -out c -subj /CN=gateway")
+    manual = (REPOSITORY / "docs/gateway.md").read_text()
+    # Without a setting, nginx before 1.23.4 offers at most TLS 1.2.
+    settings = [*re.findall("proxy_ssl_protocols [^;]*;", manual), "proxy_ssl_protocols TLSv1.2;"]
+    with Gateway(devnet, "--tls-certificate=c", "--tls-key=k") as gateway:
+        location = f"location / {{ proxy_pass https://127.0.0.1:{gateway.port}; {settings[0]} }}"
+        with run_proxy(devnet, NGINX_CONFIG, upstream=location, server_group="") as proxy:
+            require_promise(proxy.get_status("/healthz") == 200, "nginx cannot reach the gateway")
+
+
+@mark_open_bug("K889")
+def test_the_specification_nests_no_alternative_in_a_nullable_one() -> None:
+    """The Java client of OpenAPI Generator then refuses null."""
+    schemas = OPENAPI["components"]["schemas"]
+    alternatives = schemas["StreamPage"]["properties"]["writers"].get("oneOf", [])
+    targets = [schemas[it["$ref"].split("/")[-1]] for it in alternatives if "$ref" in it]
+    is_nested = {"type": "null"} in alternatives and any("oneOf" in it for it in targets)
+    require_promise(not is_nested, f"StreamPage.writers is one of {alternatives}")
+
+
+@mark_open_bug("K902")
+def test_the_limit_of_a_page_counts_certificates(devnet: Devnet) -> None:
+    rows = "kind,trade_id,payload\n" + "payment_release,K902,x\n" * 1000
+    (devnet.working_directory / "rows.csv").write_text(rows)
+    devnet.run_json_command("submit", "--file=rows.csv", "--import-id=K902")
+    with Gateway(devnet) as gateway, gateway.open_call("/v1/trades/K902") as response:
+        assert response.status == 200
+        byte_count = len(response.read())
+    require_promise(byte_count < 3 << 19, f"the page has {byte_count} bytes")
+
+
+@mark_open_bug("K907")
+def test_a_gateway_with_a_governance_key_denies_no_record(devnet: Devnet) -> None:
+    with Gateway(devnet) as gateway:
+        gateway.submit_record("K907")
+    with Gateway(devnet, f"--key={devnet.get_governance_key(0)}") as gateway:
+        status, body = gateway.call_route("/v1/records?idempotency_key=K907")
+    require_promise(status != 404, f"the answer is {body}")
+
+
+@mark_open_bug("K908")
+def test_an_event_has_no_unicode_line_separator(devnet: Devnet) -> None:
+    options = (*RECORD_OPTIONS[:2], "--payload=a\u2028b\x85c")
+    position = devnet.run_json_command("submit", *options)["entry"]["position"]
+    path = f"/v1/events?start_position={position}"
+    with Gateway(devnet) as gateway, gateway.open_call(path) as response:
+        data = next(it["data"] for it in iter_events(response) if "data" in it)
+    assert json.loads(data)["position"] == position
+    require_promise(len(data.splitlines()) == 1, f"the event's data is {data!r}")
