@@ -94,9 +94,9 @@ pub enum ImportError {
 }
 
 /// Reads blocks without their entries.
-struct PrefixReader<'a> {
+pub(super) struct PrefixReader<'a> {
     segments: &'a Segments,
-    offset: u64,
+    pub offset: u64,
     /// Some bytes from `offset`.
     buffer: Bytes,
 }
@@ -245,6 +245,29 @@ impl LedgerReader {
         byte_count: u64,
     ) -> io::Result<Option<VerifiedHeader>> {
         let head = self.0.state.read().head.clone();
+        self.export_range_to_head(start_offset, byte_count, head)
+    }
+
+    /// Like [`LedgerReader::export_range`], but the range passes no seal that retires set
+    /// `min_set_number` or a later one. The receiver may be unable to verify or apply what follows (G7).
+    pub fn export_range_to_seal(
+        &self,
+        start_offset: u64,
+        byte_count: u64,
+        min_set_number: u64,
+    ) -> io::Result<Option<VerifiedHeader>> {
+        // A seal that is appended between the two reads is above `head`.
+        let head = self.0.state.read().head.clone();
+        let seal = self.find_seal(start_offset, min_set_number)?;
+        self.export_range_to_head(start_offset, byte_count, seal.or(head))
+    }
+
+    fn export_range_to_head(
+        &self,
+        start_offset: u64,
+        byte_count: u64,
+        head: Option<StoredHead>,
+    ) -> io::Result<Option<VerifiedHeader>> {
         let Some(head) = head.filter(|head| start_offset < head.end_offset) else {
             return Ok(None);
         };
@@ -257,13 +280,14 @@ impl LedgerReader {
         self.0.watch_read(result, || Some(start_offset)).map(Some)
     }
 
-    /// Returns the end of the first stored seal after `start_offset` that retires set `min_set_number`
-    /// or a later one.
-    pub fn find_seal_end(&self, start_offset: u64, min_set_number: u64) -> io::Result<Option<u64>> {
+    /// Returns the first stored seal after `start_offset` that retires set `min_set_number` or a later
+    /// one. Its certificate comes from the set history, because the sparse file may lack it.
+    fn find_seal(&self, start_offset: u64, min_set_number: u64) -> io::Result<Option<StoredHead>> {
         let (committee, (end_offset, height)) = (self.0.get_committee(), self.get_stream_end());
         let later_sets = committee.iter_sets().take_while(|set| set.get_number() > min_set_number);
-        let mut seal_end = None;
-        for first_height in later_sets.map(|set| set.get_first_height()) {
+        let mut first_seal = None;
+        for seal in later_sets.filter_map(Committee::get_opening_seal) {
+            let first_height = seal.head.header.height.next();
             let offset = match first_height.cmp(&height.next()) {
                 std::cmp::Ordering::Greater => continue,
                 std::cmp::Ordering::Equal => end_offset,
@@ -272,9 +296,9 @@ impl LedgerReader {
             if offset <= start_offset {
                 break;
             }
-            seal_end = Some(offset);
+            first_seal = Some(StoredHead { end_offset: offset, head: seal.head.clone() });
         }
-        Ok(seal_end)
+        Ok(first_seal)
     }
 
     /// Returns the unverified headers of the blocks at `heights`.
@@ -303,7 +327,7 @@ impl LedgerReader {
     fn read_range_header(&self, offsets: Range<u64>, head: StoredHead) -> io::Result<RangeHeader> {
         let start = self.0.locate_block(offsets.start, &head)?;
         let segments = &self.0.segments.with_read_ahead();
-        let mut reader = PrefixReader { segments, offset: start.offset, buffer: Bytes::new() };
+        let mut reader = PrefixReader::new(segments, start.offset);
         let (mut blocks, mut heads, mut header_bytes) = (Vec::new(), Vec::new(), 0);
         let end_offset = head.end_offset;
         let stored_heads = self.0.certificates.sparse_file.iter_from(start.offset + 1)?;
@@ -351,8 +375,12 @@ impl VerifiedRange {
     }
 }
 
-impl PrefixReader<'_> {
-    fn read_block(&mut self) -> io::Result<Block> {
+impl<'a> PrefixReader<'a> {
+    pub fn new(segments: &'a Segments, offset: u64) -> Self {
+        Self { segments, offset, buffer: Bytes::new() }
+    }
+
+    pub fn read_block(&mut self) -> io::Result<Block> {
         let mut read_bytes = PREFIX_READ_BYTES;
         loop {
             if let Some(length) = peek_block_bytes(&self.buffer)

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use kiravale_types::{Committee, Height};
 
+use super::catch_up::PrefixReader;
 use super::certificates::{LastHead, find_last_head};
 use super::fingerprints::Fingerprint;
 use super::layout::{self, MANIFEST_FILE, SEGMENT_DIRECTORY, ignore_damage};
@@ -110,6 +111,28 @@ impl LedgerSource {
     /// Returns a scanner of every block.
     pub fn scan_blocks(&self) -> io::Result<LedgerScanner> {
         LedgerScanner::open_at(self.clone(), ScanStart::new_genesis(&self.committee))
+    }
+
+    /// Returns whether the last certified block in `directory` has `protocol`. It reads only the blocks
+    /// after the previous certificate, and does not wait for a writer.
+    pub fn has_head_of_protocol(
+        directory: &Path,
+        committee: Arc<Committee>,
+        protocol: u16,
+    ) -> io::Result<bool> {
+        let Self { committee, segments, manifest, last, .. } =
+            Self::read_end(directory, committee, &mut { u64::MAX })?;
+        let Some(last) = last.head else { return Ok(false) };
+        let header = last.head.header;
+        let previous = find_last_head(directory, &manifest, &committee, header.height)?;
+        let mut reader = PrefixReader::new(&segments, previous.get_end_offset());
+        while reader.offset < last.end_offset {
+            let block = reader.read_block()?;
+            if block.header == header {
+                return Ok(block.inputs.compute_protocol_digest(protocol) == header.inputs_digest);
+            }
+        }
+        Ok(false)
     }
 
     /// `stored_bytes` is the lowest length of the block stream that any call has found, so that repeated

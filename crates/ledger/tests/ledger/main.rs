@@ -20,6 +20,7 @@ mod recovery;
 mod repair;
 mod replaced_directories;
 mod retention;
+mod seals;
 mod store;
 mod streams;
 mod support;

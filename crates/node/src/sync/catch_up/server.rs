@@ -158,11 +158,8 @@ impl Responder {
             Query::Header { start_offset, byte_count } => {
                 let min_set_number =
                     if protocol_version == PROTOCOL_VERSION { set_number } else { 0 };
-                let seal_end = self.reader.find_seal_end(start_offset, min_set_number)?;
-                let range_bytes =
-                    seal_end.map_or(byte_count, |end| byte_count.min(end - start_offset));
                 let (header, committee) = (
-                    self.reader.export_range(start_offset, range_bytes)?,
+                    self.reader.export_range_to_seal(start_offset, byte_count, min_set_number)?,
                     self.reader.get_committee(),
                 );
                 let header = header.filter(|it| {
