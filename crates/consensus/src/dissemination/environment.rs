@@ -83,9 +83,11 @@ impl Environment {
 
     /// Advances the clocks. The monotonic one stops while a poll is more than a heartbeat interval
     /// overdue, so that no timeout blames a peer for this validator's pause or starvation.
+    /// It never decreases, whatever `now` is.
     pub fn advance_time(&mut self, now: Now) {
         let limit = self.deadline.saturating_add(self.config.parameters.heartbeat_interval);
         let monotonic = now.monotonic.saturating_sub(self.suspended_duration);
+        let [limit, monotonic] = [limit, monotonic].map(|time| time.max(self.get_time()));
         let excess = monotonic.saturating_sub(limit);
         self.suspended_duration += excess;
         self.backlog.record_interval(self.get_time(), monotonic - excess);
@@ -331,5 +333,36 @@ impl Config {
         self.key
             .sign_request(*self.committee.get_ledger_id(), &content)
             .expect("a system entry fits a payload at the largest validator count")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
+
+    use super::*;
+    use crate::Parameters;
+
+    #[test]
+    fn time_never_decreases_whatever_the_driver_passes() {
+        let consortium = TestConsortium::new(4, 0);
+        let config = Config {
+            parameters: Parameters::default(),
+            start_nonce: [1; 16],
+            own_index: ValidatorIndex(0),
+            key: consortium.validator_keys[0].clone().into(),
+            committee: consortium.committee.clone(),
+            lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
+        };
+        let build_time =
+            |time_ms| Now { monotonic: Duration::from_millis(time_ms), wall: Timestamp(1) };
+        let mut env = Environment::new(config, build_time(0));
+        // A suspension precedes the events that arrived during it.
+        for time_ms in [10, 5000, 20, 4900, 5000, 0, 9000, 5001] {
+            let previous_time = env.get_time();
+            env.advance_time(build_time(time_ms));
+            assert!(env.get_time() >= previous_time, "the time decreases at time_ms {time_ms}");
+        }
     }
 }

@@ -98,7 +98,7 @@ impl CoreThread {
     /// Runs rounds until the inbox of `handle` is closed, or stops its consumer.
     pub fn run(&mut self, handle: &CoreHandle, dispatcher: Dispatcher) {
         let mut deadline = Some(self.clock_origin);
-        let mut idle_since = self.clock_origin;
+        let mut idle_since = Instant::now();
         let mut reported_at = self.clock_origin;
         let mut serving_height = None;
         if handle.is_stopping() {
