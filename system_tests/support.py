@@ -47,11 +47,11 @@ def pause_processes(*process_ids: int) -> Iterator[None]:
 class Devnet:
     """The files of a devnet, and a shell with the variables that `kiravale devnet` prints."""
 
-    def __init__(self, working_directory: Path) -> None:
-        self.working_directory = working_directory
+    def __init__(self, working_directory: Path, executable: Path = EXECUTABLE) -> None:
+        self.working_directory, self.executable = working_directory, executable
         self.path = working_directory / "kiravale-devnet"
         self.environment = os.environ | {
-            "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}",
+            "PATH": f"{executable.parent}:{os.environ['PATH']}",
             "KIRAVALE_GENESIS": str(self.path / "genesis.json"),
             "KIRAVALE_KEY": str(self.path / "keys/client-0.key"),
         }
@@ -184,7 +184,7 @@ class Devnet:
         """Runs `kiravale` in the background, and yields the match in its output."""
         with tempfile.NamedTemporaryFile(dir=self.working_directory) as output:
             process = subprocess.Popen(
-                [*prefix, EXECUTABLE, *arguments],
+                [*prefix, self.executable, *arguments],
                 cwd=self.working_directory,
                 env=self.environment,
                 stdout=output,

@@ -1,121 +1,26 @@
 """The activation of a second binary, which has the next validator protocol, under load."""
 
-import json
 import os
 import shutil
-import subprocess
-import threading
-from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+import signal
+import sys
+from collections.abc import Iterator
+from contextlib import ExitStack
 from pathlib import Path
-from typing import Any
 
 import pytest
 
-from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
+from system_tests.support import EXECUTABLE, TIMEOUT_S, wait_until
 from system_tests.test_set_changes import reserve_address
+from system_tests.upgrade_cluster import FAULTY, MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
 
-# .ci/run builds it.
-NEXT_EXECUTABLE = REPOSITORY / "target/next-protocol/debug/kiravale"
-MEMBERS, QUORUM, FAULTY = list(range(7)), list(range(5)), [5, 6]
-
-
-class Cluster(Devnet):
-    def __init__(self, working_directory: Path, stack: ExitStack) -> None:
-        super().__init__(working_directory)
-        self.stack = stack
-        self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        self.protocol = int(self.run_command(str(NEXT_EXECUTABLE), "upgrade", "protocol"))
-        with self.start_command("Press Ctrl-C", "devnet", f"--validators={len(MEMBERS)}"):
-            self.submit_record("LC-1", "x")
-        self.start_validators(MEMBERS)
-
-    def start_validators(self, members: Iterable[int]) -> None:
-        """Always starts the old binary, as an unchanged service unit does."""
-        for member in members:
-            command = [str(EXECUTABLE), "run", self.get_directory_option(member)]
-            with (self.working_directory / f"member-{member}.log").open("a") as log:
-                process = self.stack.enter_context(subprocess.Popen(command, stderr=log))
-            self.stack.callback(process.kill)
-            self.processes[member] = process
-
-    def cut_power(self, members: list[int]) -> None:
-        """Kills `members`, and drops the bytes that they have not synced."""
-        for member in members:
-            self.processes[member].kill()
-        for member in members:
-            self.processes[member].wait()
-            for marker in self.get_data_directory(member).rglob("*.synced"):
-                path, length = marker.with_suffix(""), int.from_bytes(marker.read_bytes(), "little")
-                if path.exists() and path.stat().st_size > length:
-                    os.truncate(path, length)
-
-    def get_directory_option(self, member: int) -> str:
-        return f"--data-directory={self.get_data_directory(member)}"
-
-    def stage_binary(self, members: list[int], binary: Path = NEXT_EXECUTABLE) -> None:
-        for member in members:
-            option = self.get_directory_option(member)
-            self.run_command("kiravale", "upgrade", "stage", str(binary), option)
-
-    def approve_protocol(self) -> None:
-        self.pass_proposal(f"propose activate-protocol {self.protocol}", QUORUM)
-
-    def get_protocol_state(self) -> Any:
-        return self.run_json_command("governance", "list")["protocol"]
-
-    def wait_for_staged_count(self, count: int) -> None:
-        wait_until(lambda: len(self.get_protocol_state()["staged"]) == count)
-
-    def is_upgraded(self, member: int) -> bool:
-        command = Path(f"/proc/{self.processes[member].pid}/cmdline").read_text()
-        return command.startswith(str(NEXT_EXECUTABLE.resolve()))
-
-    def wait_for_upgrade(self, members: list[int]) -> None:
-        wait_until(lambda: all(map(self.is_upgraded, members)))
-        for member in members:
-            self.wait_until_voting(member)
-        assert self.get_protocol_state()["active"] == self.protocol
-
-    def has_logged(self, member: int, text: str) -> bool:
-        return text in (self.working_directory / f"member-{member}.log").read_text()
-
-    @contextmanager
-    def run_checked_load(self) -> Iterator[None]:
-        """Afterwards every ledger must hold each certified record once, at its position."""
-        is_stopped, positions = threading.Event(), dict[str, int]()
-        rows = "".join(f"payment_release,LC-load,{number}\n" for number in range(200))
-        (self.working_directory / "load.csv").write_text("kind,trade_id,payload\n" + rows)
-
-        def submit_files() -> None:
-            while not is_stopped.is_set():
-                output = self.run_script(
-                    f"rm -f results.jsonl; kiravale submit --file load.csv --timeout-s {TIMEOUT_S}"
-                    f" --import-id {len(positions)} --results-output results.jsonl >&2;"
-                    " cat results.jsonl"
-                )
-                results = map(json.loads, output.splitlines())
-                positions.update((it["request_id"], it["position"]) for it in results)
-
-        with ThreadPoolExecutor() as executor:
-            load = executor.submit(submit_files)
-            try:
-                yield
-            finally:
-                is_stopped.set()
-            load.result()
-        for member in MEMBERS:
-            self.wait_until_voting(member)
-        self.run_command("kiravale", "audit", "compare")
-        self.run_command("kiravale", "export", "--format=jsonl", "--output=export.jsonl")
-        entries = map(json.loads, (self.working_directory / "export.jsonl").open())
-        recorded = [
-            (it["request_id"], it["position"]) for it in entries if it["trade_id"] == "LC-load"
-        ]
-        assert positions
-        assert sorted(recorded) == sorted(positions.items())
-        assert all(it["status"]["convictions"] == [] for it in self.run_json_command("status"))
+# It receives a signal before the new binary has installed any handler.
+SIGNALING_WRAPPER = """#!{python}
+import os, pathlib, sys
+if sys.argv[1] == "run":
+    os.kill(os.getpid(), int(pathlib.Path(__file__).with_name("signal").read_text()))
+os.execv("{binary}", ["{binary}", *sys.argv[1:]])
+"""
 
 
 @pytest.fixture
@@ -220,3 +125,75 @@ def test_an_unusable_binary_is_refused_or_withdrawn(cluster: Cluster) -> None:
     cluster.wait_for_staged_count(1)
     copy_path.unlink()
     cluster.wait_for_staged_count(0)
+
+
+def test_signals_during_the_execution_reach_the_new_binary(cluster: Cluster) -> None:
+    wrapper_path, signal_path = (cluster.working_directory / it for it in ["wrapper", "signal"])
+    script = SIGNALING_WRAPPER.format(python=sys.executable, binary=NEXT_EXECUTABLE.resolve())
+    wrapper_path.write_text(script)
+    wrapper_path.chmod(0o755)
+    signal_path.write_text(str(signal.SIGHUP.value))
+    cluster.stage_binary(MEMBERS, wrapper_path)
+    cluster.approve_protocol()
+    cluster.wait_for_upgrade(MEMBERS)
+    assert all(cluster.has_logged(member, "ignored a signal") for member in MEMBERS)
+    cluster.stop_validator(0)
+    for stop_signal in [signal.SIGTERM, signal.SIGINT]:
+        signal_path.write_text(str(stop_signal.value))
+        cluster.start_validators([0])
+        assert cluster.processes[0].wait(TIMEOUT_S) == 0
+
+
+def test_links_follow_the_activated_protocol_and_not_their_path(cluster: Cluster) -> None:
+    staged_path = cluster.working_directory / "next"
+    staged_path.symlink_to(NEXT_EXECUTABLE)
+    cluster.stage_binary(MEMBERS, staged_path)
+    cluster.wait_for_staged_count(len(MEMBERS))
+    cluster.stop_validator(6)
+    cluster.approve_protocol()
+    cluster.wait_for_upgrade(MEMBERS[:-1])
+    cluster.run_command("kiravale", "backup", cluster.get_directory_option(0), "--output=backup")
+    options = ["--data-directory=refused", f"--key={cluster.get_data_directory(0)}/validator.key"]
+    for arguments in [
+        ["restore", "--backup=backup", *options],
+        ["audit", "verify", "backup"],
+        ["get", "--position=0", "--from=backup"],
+    ]:
+        assert "inputs_digest" in cluster.run_failing_command(*arguments)
+    cluster.restore_lost_disk(0, staged_path)
+    cluster.stop_validator(1)
+    output = cluster.run_command(
+        "kiravale", "replace-storage-secret", cluster.get_directory_option(1)
+    )
+    assert "Replaced the storage secret" in output
+
+    # Step 4. Validator 6 gets the new package without an activation of its own.
+    cluster.installed_executable = NEXT_EXECUTABLE.resolve()
+    cluster.start_validators([1, 6])
+    cluster.wait_for_upgrade([1, 6])
+    links = [cluster.get_data_directory(member) / "staged-binary" for member in MEMBERS]
+    wait_until(lambda: not any(link.is_symlink() for link in links))
+    staged_path.unlink()
+    for member in [0, 1, 6]:
+        assert "no binary is staged" in cluster.read_findings(member)
+
+    # The next upgrade uses the same path.
+    marker_path = cluster.working_directory / "marker"
+    staged_path.write_text(
+        f'#!/bin/sh\n[ "$1" = upgrade ] || touch {marker_path}\necho {cluster.protocol + 1}\n'
+    )
+    staged_path.chmod(0o755)
+    option = cluster.get_directory_option(2)
+    cluster.run_command(str(NEXT_EXECUTABLE), "upgrade", "stage", str(staged_path), option)
+    cluster.stop_validator(2)
+    cluster.start_validators([2])
+    cluster.wait_for_upgrade([2])
+    cluster.stop_validator(3)
+    assert "the activated protocol is" in cluster.run_failing_command(
+        "run", cluster.get_directory_option(3)
+    )
+    assert not marker_path.exists()
+    cluster.installed_executable = EXECUTABLE
+    cluster.stage_binary([3])
+    cluster.start_validators([3])
+    cluster.wait_for_upgrade([3])

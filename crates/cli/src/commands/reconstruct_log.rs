@@ -22,6 +22,7 @@ pub struct Arguments {
 }
 
 pub fn reconstruct_log(arguments: &Arguments) -> Result<()> {
+    kiravale_node::execute_activated_binary(&arguments.data_directory)?;
     reconstruct_vote_log(&arguments.data_directory, &arguments.donor_logs)?;
     print_line(format_args!(
         "Reconstructed the vote log. Start no validator until every member has finished this step."

@@ -15,6 +15,7 @@ pub struct Arguments {
 }
 
 pub fn replace_secret(arguments: &Arguments) -> Result<()> {
+    kiravale_node::execute_activated_binary(&arguments.data_directory)?;
     let header = replace_storage_secret(&arguments.data_directory)?;
     print_line(format_args!(
         "Replaced the storage secret, and rebuilt the indexes of {} verified entries.\n\

@@ -168,13 +168,12 @@ fn no_command_executes_the_target_of_another_users_link() -> Result<()> {
         let [program_path, marker_path] = ["program", "marker"].map(|it| workspace.get_path(it));
         workspace.write_file("program", format!("#!/bin/sh\ntouch {marker_path:?}\n"));
         fs::set_permissions(&program_path, fs::Permissions::from_mode(0o700))?;
+        if name == "active-binary" {
+            workspace.write_file("cluster/validator-3/active-protocol", u16::MAX.to_string());
+        }
         let link_path = workspace.get_path("cluster/validator-3").join(name);
         symlink(&program_path, &link_path)?;
         lchown(&link_path, Some(54_321), None)?;
-        if command == "run" {
-            // It ignores an unusable link, and then fails for this.
-            fs::remove_file(link_path.with_file_name("genesis.json"))?;
-        }
         let arguments = format!("{command} --data-directory cluster/validator-3");
         let output = workspace.build_command(&arguments).output()?;
         assert!(!marker_path.exists(), "`{command}` executed the target of {name}");

@@ -8,7 +8,7 @@ use kiravale_types::governance::{GovernanceEntry, PROTOCOL_VERSION};
 use tokio::time::{sleep, timeout};
 
 use super::governance_submitter::GovernanceSubmitter;
-use crate::storage::next_binary::{NextBinary, STAGED_LINK};
+use crate::storage::next_binary::{NextBinary, STAGED_LINK, activate_staged_link};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -55,8 +55,13 @@ impl StagingWatcher {
         loop {
             sleep(CHECK_INTERVAL).await;
             let protocol = self.probe_binary().await.map(|binary| binary.protocol);
-            let protocol = protocol.filter(|&protocol| protocol > PROTOCOL_VERSION);
             let state = self.submitter.api.get_chain_state();
+            if protocol == Some(PROTOCOL_VERSION)
+                && state.registry.get_protocol_state().active == PROTOCOL_VERSION
+            {
+                self.complete_activation().await;
+            }
+            let protocol = protocol.filter(|&protocol| protocol > PROTOCOL_VERSION);
             let is_ledger_earlier = state.get_child_protocol() < PROTOCOL_VERSION;
             let protocol = is_ledger_earlier.then_some(PROTOCOL_VERSION).or(protocol);
             let registry = &state.registry;
@@ -73,6 +78,16 @@ impl StagingWatcher {
                 Ok(Err(error)) => tracing::warn!(%error, "cannot record the staged protocol yet"),
                 Err(_) => {}
             }
+        }
+    }
+
+    /// Ends a staging that no earlier binary has activated, because this one was started directly.
+    async fn complete_activation(&self) {
+        let path = self.data_directory.clone();
+        let task =
+            tokio::task::spawn_blocking(move || activate_staged_link(&path, PROTOCOL_VERSION));
+        if let Ok(Err(error)) = task.await {
+            tracing::warn!(%error, "cannot record the activated binary");
         }
     }
 

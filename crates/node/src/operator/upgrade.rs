@@ -4,12 +4,14 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::check_format;
+use kiravale_ledger::{LedgerSource, check_format};
 use kiravale_types::governance::PROTOCOL_VERSION;
 
 use crate::DataDirectory;
 use crate::storage::data_directory::check_owner;
-use crate::storage::next_binary::{NextBinary, STAGED_LINK, store_staged_link};
+use crate::storage::next_binary::{
+    NextBinary, STAGED_LINK, activate_own_binary, store_staged_link,
+};
 
 /// Lets the binary at `path` prepare `data_directory`, and makes it the staged binary.
 pub fn stage_binary(data_directory: &Path, path: &Path) -> Result<NextBinary> {
@@ -45,9 +47,22 @@ pub fn withdraw_binary(data_directory: &Path) -> Result<bool> {
 
 /// Runs in the binary that is being staged, beside the running validator. It checks that this release
 /// can read the configuration, the keys and the ledger's format. Format 4 needs no side files.
+///
+/// An earlier binary reads the staged link only after it has opened the ledger. It cannot open one with
+/// blocks of this binary's protocol, such as a restored one, so this binary is then activated at once.
 pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
-    DataDirectory::read_unlocked(data_directory)?.read_storage_keys()?;
-    Ok(check_format(&data_directory.join(DataDirectory::LEDGER_DIRECTORY))?)
+    let directory = DataDirectory::read_unlocked(data_directory)?;
+    directory.read_storage_keys()?;
+    let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
+    check_format(&ledger_path)?;
+    // An absent or damaged ledger is no reason to refuse: the validator downloads its blocks.
+    let committee = directory.load_committee();
+    if LedgerSource::has_head_of_protocol(&ledger_path, committee, PROTOCOL_VERSION)
+        .unwrap_or(false)
+    {
+        activate_own_binary(data_directory).context("cannot record the activated binary")?;
+    }
+    Ok(())
 }
 
 /// Lets the activated binary of `data_directory` run this command, if this binary is too old for its ledger.
@@ -56,9 +71,7 @@ pub fn execute_activated_binary(data_directory: &Path) -> Result<()> {
     if check_owner(data_directory, data_directory).is_err() {
         return Ok(());
     }
-    // Without a usable link, the command itself reports a ledger that it cannot read.
-    let binary = NextBinary::find_activated(data_directory).unwrap_or_default();
-    binary.map_or(Ok(()), |binary| binary.replace_process())
+    NextBinary::find_activated(data_directory)?.map_or(Ok(()), |binary| binary.replace_process())
 }
 
 fn check_directory(path: &Path) -> Result<()> {

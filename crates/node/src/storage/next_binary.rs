@@ -1,7 +1,8 @@
 //! The files of a data directory that name a binary of a later protocol (G7).
 //!
-//! Each is a symbolic link to that binary. Every release reads them, so their format is frozen. The
+//! Two are symbolic links to that binary. Every release reads them, so their format is frozen. The
 //! activation renames [`STAGED_LINK`] to [`ACTIVE_LINK`], which an earlier binary follows at its start.
+//! The file at a link's target can be replaced, so [`ACTIVE_PROTOCOL_FILE`] records what was activated.
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
@@ -13,13 +14,16 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, FileSystem};
+use kiravale_ledger::{Disk, FileSystem, read_from_device};
 use kiravale_types::governance::PROTOCOL_VERSION;
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, readlinkat};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) const STAGED_LINK: &str = "staged-binary";
-pub(crate) const ACTIVE_LINK: &str = "active-binary";
+const ACTIVE_LINK: &str = "active-binary";
+/// A decimal number. Release 0.4.0 neither writes nor reads it.
+const ACTIVE_PROTOCOL_FILE: &str = "active-protocol";
+const MAX_PROTOCOL_FILE_BYTES: u64 = 16;
 
 /// An installed `kiravale` binary that this machine can execute.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,10 +56,32 @@ impl NextBinary {
         Ok(Self { path, protocol })
     }
 
-    /// Returns the activated binary of `data_directory`, if its protocol is later than this binary's.
+    /// Returns the activated binary of `data_directory`, if the activated protocol is later than this
+    /// binary's. Otherwise the link is obsolete, whatever its target has become.
+    ///
+    /// After an error this binary must not open the ledger: it would take the later blocks for damage.
     pub(crate) fn find_activated(data_directory: &Path) -> Result<Option<Self>> {
-        Ok(Self::probe_link(data_directory, ACTIVE_LINK)?
-            .filter(|it| it.protocol > PROTOCOL_VERSION))
+        let path = data_directory.join(ACTIVE_PROTOCOL_FILE);
+        let bytes = read_from_device(&path, 0..MAX_PROTOCOL_FILE_BYTES)
+            .with_context(|| format!("cannot read {path:?}"))?;
+        let protocol = String::from_utf8_lossy(&bytes).trim().parse::<u16>().ok();
+        let Some(protocol) = protocol.filter(|&it| it > PROTOCOL_VERSION) else { return Ok(None) };
+        let probe_link = |name| {
+            let binary = Self::probe_link(data_directory, name)?;
+            let binary = binary.with_context(|| format!("the link {name} is missing"))?;
+            let Self { path, protocol: found_protocol } = &binary;
+            ensure!(
+                *found_protocol == protocol,
+                "{path:?} has validator protocol {found_protocol}"
+            );
+            Ok(Some(binary))
+        };
+        // The activation was interrupted, or the operator has staged another file since.
+        probe_link(STAGED_LINK).or_else(|_| probe_link(ACTIVE_LINK)).with_context(|| {
+            format!(
+                "the activated protocol is {protocol}; install or stage a binary of that protocol"
+            )
+        })
     }
 
     /// Replaces this process by the binary, with the same id and arguments. It returns only on failure.
@@ -126,7 +152,11 @@ fn run_probe(mut command: Command) -> Result<Output> {
 
 /// Durably makes `path` the staged binary, or removes the link if it is `None`.
 pub(crate) fn store_staged_link(data_directory: &Path, path: Option<&Path>) -> io::Result<()> {
-    let (disk, link_path) = (Disk::default(), data_directory.join(STAGED_LINK));
+    store_link(data_directory, STAGED_LINK, path)
+}
+
+fn store_link(data_directory: &Path, name: &str, path: Option<&Path>) -> io::Result<()> {
+    let (disk, link_path) = (Disk::default(), data_directory.join(name));
     match path {
         Some(path) => {
             let temporary_path = link_path.with_added_extension("tmp");
@@ -139,8 +169,20 @@ pub(crate) fn store_staged_link(data_directory: &Path, path: Option<&Path>) -> i
     fs::File::open(data_directory)?.sync_all()
 }
 
-/// Durably makes the staged binary the one that each start executes.
-pub(crate) fn activate_staged_link(data_directory: &Path) -> io::Result<()> {
+/// Durably makes the staged binary, which has the ledger's `protocol`, the one that each start executes.
+pub(crate) fn activate_staged_link(data_directory: &Path, protocol: u16) -> io::Result<()> {
+    store_active_protocol(data_directory, protocol)?;
     fs::rename(data_directory.join(STAGED_LINK), data_directory.join(ACTIVE_LINK))?;
     fs::File::open(data_directory)?.sync_all()
+}
+
+/// Durably makes each start of an earlier binary execute this one. The ledger must have its protocol.
+pub(crate) fn activate_own_binary(data_directory: &Path) -> io::Result<()> {
+    store_active_protocol(data_directory, PROTOCOL_VERSION)?;
+    store_link(data_directory, ACTIVE_LINK, Some(&std::env::current_exe()?))
+}
+
+fn store_active_protocol(data_directory: &Path, protocol: u16) -> io::Result<()> {
+    let path = data_directory.join(ACTIVE_PROTOCOL_FILE);
+    Disk::default().replace_file(&path, format!("{protocol}\n").as_bytes())
 }

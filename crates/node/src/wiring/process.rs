@@ -2,13 +2,17 @@
 
 use std::backtrace::Backtrace;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{SigSet, Signal};
 use rustix::process::DumpableBehavior;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1};
+#[cfg(feature = "fault-injection")]
+use signal_hook::consts::SIGUSR1;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag::register_conditional_shutdown;
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::exit as exit_immediately;
 use tracing::Level;
@@ -22,6 +26,8 @@ use crate::storage::next_binary::{NextBinary, activate_staged_link};
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the last writes to standard error may take.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDLED_SIGNALS: [Signal; 4] =
+    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGUSR1];
 
 /// The options of [`run_node`].
 #[derive(Debug, Default, Clone, Copy)]
@@ -42,7 +48,9 @@ pub struct LoggedFailure;
 /// tokio runtime, logs to standard error, and makes a panic in any thread end the process. It
 /// returns only an error, and the process then ends within 2 s, even if the caller blocks on its output.
 pub fn run_node(data_directory: &Path, options: RunOptions) -> Result<()> {
-    let signals = Signals::new([SIGTERM, SIGINT, SIGHUP, SIGUSR1])?;
+    let signals = Signals::new(HANDLED_SIGNALS.map(|signal| signal as i32))?;
+    // An earlier binary blocks them before it executes this one.
+    SigSet::from_iter(HANDLED_SIGNALS).thread_unblock()?;
     abort_on_panic(options.logs_json);
     raise_open_file_limit();
     start_log(options.logs_json);
@@ -76,17 +84,12 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
     let (sender, started_node) = mpsc::channel();
     let (binary_sender, activated_binary) = mpsc::channel();
     let activation_handle = signals.handle();
-    let activate_binary = std::sync::Arc::new(move |binary| {
+    let activate_binary = Arc::new(move |binary| {
         let _ = binary_sender.send(binary);
         activation_handle.close();
     });
-    // An unusable link matters only if this binary is too old, which the ledger then shows.
-    match NextBinary::find_activated(data_directory) {
-        Ok(Some(binary)) => {
-            return execute_binary(&binary, &mut signals);
-        }
-        Ok(_) => {}
-        Err(error) => tracing::warn!(error = format!("{error:#}"), "ignoring the activated binary"),
+    if let Some(binary) = NextBinary::find_activated(data_directory)? {
+        return execute_binary(&binary, &mut signals);
     }
     spawn_thread("start", move || {
         let result = Node::start_with_activation(&path, activate_binary);
@@ -116,7 +119,8 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
     if let Some(binary) = activated_binary.try_recv().ok().filter(|_| !is_signaled) {
         let node = node.map_or_else(|| started_node.recv()?, Ok)?;
         wait_for_stop(|| drop(node))?;
-        activate_staged_link(data_directory).context("cannot record the activated binary")?;
+        activate_staged_link(data_directory, binary.protocol)
+            .context("cannot record the activated binary")?;
         return execute_binary(&binary, &mut signals);
     }
     tracing::info!("validator is stopping");
@@ -140,6 +144,12 @@ fn execute_binary(
 ) -> Result<()> {
     tracing::info!(protocol, ?path, "executing the activated binary");
     close_log();
+    // `exec` resets each handler, but keeps this thread's mask and the pending signals. Until then
+    // another thread can take a stop signal, which the new binary would never see.
+    for signal in [SIGTERM, SIGINT] {
+        register_conditional_shutdown(signal, 0, Arc::new(true.into()))?;
+    }
+    SigSet::from_iter(HANDLED_SIGNALS).thread_block()?;
     if signals.pending().any(|signal| matches!(signal, SIGTERM | SIGINT)) {
         return Ok(());
     }

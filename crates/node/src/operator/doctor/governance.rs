@@ -7,12 +7,15 @@ use kiravale_types::PublicKey;
 use kiravale_types::governance::RegistryView;
 
 use super::Severity;
-use crate::storage::next_binary::{ACTIVE_LINK, NextBinary, STAGED_LINK};
+use crate::storage::next_binary::{NextBinary, STAGED_LINK};
 
 pub(super) fn check_binaries(data_directory: &Path) -> Result<(Severity, String)> {
     let mut parts = Vec::new();
-    for (name, label) in [(ACTIVE_LINK, "activated"), (STAGED_LINK, "staged")] {
-        if let Some(NextBinary { path, protocol }) = NextBinary::probe_link(data_directory, name)? {
+    for (binary, label) in [
+        (NextBinary::find_activated(data_directory)?, "activated"),
+        (NextBinary::probe_link(data_directory, STAGED_LINK)?, "staged"),
+    ] {
+        if let Some(NextBinary { path, protocol }) = binary {
             parts.push(format!("{path:?} is {label}, with validator protocol {protocol}"));
         }
     }
