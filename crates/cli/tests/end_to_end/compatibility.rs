@@ -19,6 +19,7 @@ use crate::support::{EXECUTABLE, TIMEOUT, Workspace, assert_contains, lock_clust
 pub const FIRST_RELEASE: &str = "0.1.0";
 pub const SECOND_RELEASE: &str = "0.2.0";
 pub const THIRD_RELEASE: &str = "0.3.0";
+pub const FOURTH_RELEASE: &str = "0.4.0";
 const GENESIS: &str = "--genesis cluster/genesis.json";
 const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
 /// Submitted by two keys of one member. The first release recorded it for each.
@@ -92,7 +93,9 @@ fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
 
 #[test]
 fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
-    [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE].into_iter().for_each(verify_files_offline);
+    [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, FOURTH_RELEASE]
+        .into_iter()
+        .for_each(verify_files_offline);
 }
 
 fn verify_files_offline(release: &str) {
@@ -117,7 +120,8 @@ fn verify_files_offline(release: &str) {
 async fn released_validators_that_were_killed_under_load_resume_without_loss() -> Result<()> {
     resume_cluster(FIRST_RELEASE).await?;
     resume_cluster(SECOND_RELEASE).await?;
-    resume_cluster(THIRD_RELEASE).await
+    resume_cluster(THIRD_RELEASE).await?;
+    resume_cluster(FOURTH_RELEASE).await
 }
 
 async fn resume_cluster(release: &str) -> Result<()> {
@@ -186,7 +190,8 @@ async fn activate_own_protocol(workspace: &Workspace, cluster: &LocalCluster) ->
 async fn released_backup_restores_and_can_be_extended() -> Result<()> {
     restore_and_extend_backup(FIRST_RELEASE, 11).await?;
     restore_and_extend_backup(SECOND_RELEASE, 24).await?;
-    restore_and_extend_backup(THIRD_RELEASE, 24).await
+    restore_and_extend_backup(THIRD_RELEASE, 24).await?;
+    restore_and_extend_backup(FOURTH_RELEASE, 39).await
 }
 
 async fn restore_and_extend_backup(release: &str, entry_count: u64) -> Result<()> {
@@ -256,6 +261,25 @@ fn released_history_with_set_changes_replays() {
         let read_timeline =
             |path: &str| workspace.run_command(&format!("timeline LC-1 --from {path} {GENESIS}"));
         assert_eq!(read_timeline(&format!("new-{name}")), read_timeline("later/data"));
+    }
+}
+
+#[test]
+fn released_history_with_streams_and_quotas_replays() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, FOURTH_RELEASE, &[]);
+    let proof = workspace.run_json_command(&format!("verify stream-proof.json {GENESIS}"));
+    assert_eq!(proof["version"], 3, "{proof}");
+    let read_entries = |path: &str| {
+        let timelines = ["LC-1", "BL-1"].map(|it| format!("timeline {it} --from {path} {GENESIS}"));
+        timelines.map(|arguments| workspace.run_command(&arguments))
+    };
+    for name in ["backup", "data"] {
+        // A restore applies the rules of protocol 4 to every block.
+        workspace.run_command(&format!(
+            "restore --backup later/{name} --data-directory new-{name} --key later/data/validator.key"
+        ));
+        assert_eq!(read_entries(&format!("new-{name}")), read_entries("later/ledger.archive"));
     }
 }
 

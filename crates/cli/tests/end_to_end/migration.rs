@@ -13,7 +13,9 @@ use kiravale_types::Committee;
 use kiravale_types::key_file::read_key_file;
 
 use crate::backup::read_files;
-use crate::compatibility::{FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture};
+use crate::compatibility::{
+    FIRST_RELEASE, FOURTH_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture,
+};
 use crate::support::Workspace;
 
 fn open_ledger(data_path: &Path) -> io::Result<Ledger> {
@@ -25,8 +27,17 @@ fn open_ledger(data_path: &Path) -> io::Result<Ledger> {
 
 #[test]
 fn format_3_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
+    compare_checkpoints_with_rebuild(THIRD_RELEASE)
+}
+
+#[test]
+fn format_4_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
+    compare_checkpoints_with_rebuild(FOURTH_RELEASE)
+}
+
+fn compare_checkpoints_with_rebuild(release: &str) -> Result<()> {
     let workspace = Workspace::new();
-    extract_fixture(&workspace, THIRD_RELEASE, &[]);
+    extract_fixture(&workspace, release, &[]);
     for name in ["cluster/validator-0", "later/data", "later/cluster/validator-4"] {
         let data_path = workspace.get_path(name);
         let index_path = data_path.join("ledger/index");
