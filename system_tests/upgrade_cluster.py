@@ -19,7 +19,9 @@ MEMBERS, QUORUM, FAULTY = list(range(7)), list(range(5)), [5, 6]
 
 
 class Cluster(Devnet):
-    def __init__(self, working_directory: Path, stack: ExitStack, executable: Path = EXECUTABLE) -> None:
+    def __init__(
+        self, working_directory: Path, stack: ExitStack, executable: Path = EXECUTABLE
+    ) -> None:
         super().__init__(working_directory, executable)
         self.installed_executable = executable
         self.stack = stack
@@ -35,13 +37,17 @@ class Cluster(Devnet):
         self.protocol = int(self.run_command(str(executable), "upgrade", "protocol"))
 
     def start_validators(self, members: Iterable[int]) -> None:
-        """Starts the installed binary, as a service unit does."""
         for member in members:
-            command = [str(self.installed_executable), "run", self.get_directory_option(member)]
-            with (self.working_directory / f"member-{member}.log").open("a") as log:
-                process = self.stack.enter_context(subprocess.Popen(command, stderr=log))
-            self.stack.callback(process.kill)
-            self.processes[member] = process
+            option = self.get_directory_option(member)
+            self.processes[member] = self.start_node(f"member-{member}", option)
+
+    def start_node(self, log_name: str, directory_option: str) -> subprocess.Popen[bytes]:
+        """Starts the installed binary, as a service unit does."""
+        command = [str(self.installed_executable), "run", directory_option]
+        with (self.working_directory / f"{log_name}.log").open("a") as log:
+            process = self.stack.enter_context(subprocess.Popen(command, stderr=log))
+        self.stack.callback(process.kill)
+        return process
 
     def stop_validator(self, member: int) -> None:
         self.processes[member].terminate()
@@ -80,7 +86,9 @@ class Cluster(Devnet):
     def stage_binary(self, members: list[int], binary: Path = NEXT_EXECUTABLE) -> None:
         for member in members:
             option = self.get_directory_option(member)
-            self.run_command(str(self.installed_executable), "upgrade", "stage", str(binary), option)
+            self.run_command(
+                str(self.installed_executable), "upgrade", "stage", str(binary), option
+            )
 
     def approve_protocol(self) -> None:
         self.pass_proposal(f"propose activate-protocol {self.protocol}", QUORUM)

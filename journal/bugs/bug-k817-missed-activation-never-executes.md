@@ -1,0 +1,19 @@
+# K817: a staged node that missed the activation never passed the seal
+
+**Found by.** A model-made test. A node that was down at the seal logged `stopped following the ledger`, and stayed in its old binary for good.
+
+**Cause.** A range ended at the first sparse certificate after the seal. A source that had imported or restored the seal while it knew the next set
+had not stored the seal's certificate there. Its range went on into blocks of the next protocol, and the old binary refused that whole commit, with the seal.
+
+**Fix.** The source ends the range with the certificate in `validator-sets.json`, which is never pruned. That covers existing ledgers, and receivers of
+release 0.4.0. The receiver also splits each commit and each tail at the seals that it knows, so that a faulty source cannot cause the same stop.
+A receiver of 0.4.0 lacks that second half. After such a source it needs a restart.
+
+**Rejected.** Storing the certificate in the sparse file at each import. Ledgers that 0.4.0 wrote would still lack it.
+
+**Cost.** An import appends once more per seal.
+
+**Tests.** `source_that_imported_a_seal_ends_its_range_there`, `activating_seal_is_imported_from_a_source_that_omits_its_certificate`, and with the
+real binary of 0.4.0 `test_release_0_4_0_activates_this_one_and_then_the_next`.
+
+K700, a timeout in one run of the promise check, may have had this cause. That run was not traced or repeated.
