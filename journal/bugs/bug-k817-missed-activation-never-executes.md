@@ -6,14 +6,14 @@
 had not stored the seal's certificate there. Its range went on into blocks of the next protocol, and the old binary refused that whole commit, with the seal.
 
 **Fix.** The source ends the range with the certificate in `validator-sets.json`, which is never pruned. That covers existing ledgers, and receivers of
-release 0.4.0. The receiver also splits each commit and each tail at the seals that it knows, so that a faulty source cannot cause the same stop.
-A receiver of 0.4.0 lacks that second half. After such a source it needs a restart.
+release 0.4.0.
 
-**Rejected.** Storing the certificate in the sparse file at each import. Ledgers that 0.4.0 wrote would still lack it.
+**Rejected.** Storing the certificate in the sparse file at each import: ledgers that 0.4.0 wrote would still lack it. Splitting a commit at a known seal in the
+receiver was built and removed. Since protocol 5 a block's inputs digest names its protocol, so an earlier binary refuses the header of a range that passes the
+seal, and asks another source. That alone is no fix, because every source may lack the certificate.
 
-**Cost.** An import appends once more per seal.
+**Cost.** None.
 
-**Tests.** `source_that_imported_a_seal_ends_its_range_there`, `activating_seal_is_imported_from_a_source_that_omits_its_certificate`, and with the
-real binary of 0.4.0 `test_release_0_4_0_activates_this_one_and_then_the_next`.
+**Tests.** `source_that_imported_a_seal_ends_its_range_there`, and with the real binary of 0.4.0 `test_release_0_4_0_activates_this_one_and_then_the_next`.
 
 K700, a timeout in one run of the promise check, may have had this cause. That run was not traced or repeated.
