@@ -111,7 +111,9 @@ fn verify_files_offline(release: &str) {
     );
     let offense = workspace.run_json_command(&format!("verify evidence.json {GENESIS}"));
     assert_eq!(offense["member"], "member-2");
-    for path in ["ledger.archive", "backup", "cluster/validator-0"] {
+    // The validator was killed, and only the fourth release's format shows that.
+    let option = if release == FOURTH_RELEASE { " --accept-prefix" } else { "" };
+    for path in ["ledger.archive", "backup", &format!("cluster/validator-0{option}")] {
         workspace.run_command(&format!("audit verify {path} {GENESIS}"));
     }
 }
@@ -279,7 +281,7 @@ fn released_history_with_streams_and_quotas_replays() {
         workspace.run_command(&format!(
             "restore --backup later/{name} --data-directory new-{name} --key later/data/validator.key"
         ));
-        assert_eq!(read_entries(&format!("new-{name}")), read_entries("later/ledger.archive"));
+        assert_eq!(read_entries(&format!("new-{name}")), read_entries("later/data"));
     }
 }
 

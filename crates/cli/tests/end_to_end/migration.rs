@@ -27,18 +27,19 @@ fn open_ledger(data_path: &Path) -> io::Result<Ledger> {
 
 #[test]
 fn format_3_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
-    compare_checkpoints_with_rebuild(THIRD_RELEASE)
+    compare_checkpoints_with_rebuild(THIRD_RELEASE, "later/data")
 }
 
 #[test]
 fn format_4_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
-    compare_checkpoints_with_rebuild(FOURTH_RELEASE)
+    // `later/data` has a rotated key, so its MACs have a storage secret that `open_ledger` lacks.
+    compare_checkpoints_with_rebuild(FOURTH_RELEASE, "later/cluster/validator-2")
 }
 
-fn compare_checkpoints_with_rebuild(release: &str) -> Result<()> {
+fn compare_checkpoints_with_rebuild(release: &str, founder_path: &str) -> Result<()> {
     let workspace = Workspace::new();
     extract_fixture(&workspace, release, &[]);
-    for name in ["cluster/validator-0", "later/data", "later/cluster/validator-4"] {
+    for name in ["cluster/validator-0", founder_path, "later/cluster/validator-4"] {
         let data_path = workspace.get_path(name);
         let index_path = data_path.join("ledger/index");
         let read_runs = || {
