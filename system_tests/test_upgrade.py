@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from system_tests.support import EXECUTABLE, TIMEOUT_S, wait_until
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_set_changes import reserve_address
 from system_tests.upgrade_cluster import FAULTY, MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
 
@@ -197,3 +197,25 @@ def test_links_follow_the_activated_protocol_and_not_their_path(cluster: Cluster
     cluster.stage_binary([3])
     cluster.start_validators([3])
     cluster.wait_for_upgrade([3])
+
+
+def test_a_link_through_another_users_directory_is_not_executed(
+    devnet: Devnet, tmp_path: Path
+) -> None:
+    """The validator's user can rename a link of root, and control what its target is."""
+    program_path, marker_path, volume_path = (
+        tmp_path / it for it in ["program", "marker", "volume"]
+    )
+    program_path.write_text(f"#!/bin/sh\ntouch {marker_path}\n")
+    program_path.chmod(0o700)
+    volume_path.mkdir()
+    os.chown(volume_path, 54321, -1)
+    (volume_path / "index").symlink_to(program_path)
+    (tmp_path / "alias").symlink_to("volume/index")
+    data_path = devnet.get_data_directory(0)
+    for target_path in [volume_path / "index", tmp_path / "alias"]:
+        (data_path / "staged-binary").symlink_to(target_path)
+        findings = devnet.run_script(f"kiravale doctor --data-directory {data_path} || true")
+        (data_path / "staged-binary").unlink()
+        assert not marker_path.exists()
+        assert "belongs to user 54321" in findings

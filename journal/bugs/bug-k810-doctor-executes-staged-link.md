@@ -8,7 +8,10 @@
 
 **Fix.** The link must belong to root or to the caller. Its owner and its target are read from one `O_PATH` descriptor, so it cannot be exchanged in between.
 
-**Test.** `no_command_executes_the_target_of_another_users_link`, which needs root.
+A second model-made test renamed a link that root had made to a directory of that user, and linked its target to the program. Only the resolved path had been
+checked. Now every directory and link on the way is.
+
+**Tests.** `no_command_executes_the_target_of_another_users_link` and `test_a_link_through_another_users_directory_is_not_executed`, which need root.
 
 **Cost.** With a staged or activated binary, `doctor` as root reports an error that names the user to run it as.
 

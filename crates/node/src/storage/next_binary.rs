@@ -19,6 +19,7 @@ use kiravale_types::governance::PROTOCOL_VERSION;
 use rustix::fs::{FileType, Mode, OFlags, fstat, open, readlinkat};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_LINK_DEPTH: u8 = 8;
 pub(crate) const STAGED_LINK: &str = "staged-binary";
 const ACTIVE_LINK: &str = "active-binary";
 /// A decimal number. Release 0.4.0 neither writes nor reads it.
@@ -37,7 +38,9 @@ pub struct NextBinary {
 impl NextBinary {
     /// Executes the binary at `path` to ask for its protocol.
     pub(crate) fn probe_path(path: &Path, data_directory: &Path) -> Result<Self> {
-        let path = path.canonicalize().with_context(|| format!("cannot find {path:?}"))?;
+        path.metadata().with_context(|| format!("cannot find {path:?}"))?;
+        check_writers(&std::path::absolute(path)?, MAX_LINK_DEPTH)?;
+        let path = path.canonicalize()?;
         // Write access to the data must not suffice to run code with the validator's key.
         let entries = fs::read_dir(data_directory)?.filter_map(|it| Some(it.ok()?.path()));
         let directories = entries.chain([data_directory.to_owned()]).filter(|it| it.is_dir());
@@ -45,7 +48,6 @@ impl NextBinary {
             !directories.filter_map(|it| it.canonicalize().ok()).any(|it| path.starts_with(it)),
             "{path:?} is inside the data directory; install it outside"
         );
-        check_writers(&path)?;
         let mut command = Command::new(&path);
         command.args(["upgrade", "protocol"]).current_dir("/").stdin(Stdio::null());
         let output = run_probe(command).with_context(|| format!("cannot execute {path:?}"))?;
@@ -124,13 +126,22 @@ fn is_trusted_user(user_id: u32) -> bool {
     [0, rustix::process::geteuid().as_raw()].contains(&user_id)
 }
 
-/// Fails if `path` or a directory above it is open to all users, or belongs to a user who could not
-/// replace this process' code already.
-fn check_writers(path: &Path) -> Result<()> {
-    for path in path.ancestors() {
-        let (owner_id, mode) = path.metadata().map(|it| (it.uid(), it.mode()))?;
+/// Fails if a file, directory or link that the absolute `path` passes is open to all users, or belongs to
+/// a user who could not replace this process' code already. It starts at the root, so such a user
+/// cannot change what it has checked.
+fn check_writers(path: &Path, max_link_depth: u8) -> Result<()> {
+    for path in Vec::from_iter(path.ancestors()).into_iter().rev() {
+        // A trailing separator would make the call follow a link.
+        let path = path.components().as_path();
+        let metadata = path.symlink_metadata()?;
+        let (owner_id, mode) = (metadata.uid(), metadata.mode());
         ensure!(is_trusted_user(owner_id), "{path:?} belongs to user {owner_id}; run `chown root`");
-        let is_sticky = path.is_dir() && mode & 0o1000 != 0;
+        if metadata.is_symlink() {
+            ensure!(max_link_depth > 0, "{path:?} follows over {MAX_LINK_DEPTH} nested links");
+            check_writers(&path.with_file_name(path.read_link()?), max_link_depth - 1)?;
+            continue;
+        }
+        let is_sticky = metadata.is_dir() && mode & 0o1000 != 0;
         ensure!(mode & 0o002 == 0 || is_sticky, "every user can modify {path:?}; run `chmod o-w`");
     }
     Ok(())
