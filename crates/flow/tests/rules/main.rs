@@ -7,3 +7,4 @@ mod model;
 mod predecessors;
 mod set_change;
 mod standby;
+mod waiting_requests;

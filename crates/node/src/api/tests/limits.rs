@@ -398,3 +398,28 @@ async fn a_retry_passes_the_waiting_lookups_of_its_stream() {
     let outcome = wait_for(session.receive_outcome()).await;
     assert!(matches!(outcome, (0, session::Outcome::Recorded { .. })) && session.is_idle());
 }
+
+#[tokio::test]
+#[should_panic(expected = "L14")]
+async fn unread_followers_of_a_client_block_none_of_its_calls() {
+    let cluster = Cluster::start().await;
+    let (client, writer) =
+        (cluster.create_client_without_timeout(0), cluster.create_client_without_timeout(1));
+    let start = cluster.submit_records(&writer, 1).await[0].entry.position;
+    let mut followers = Vec::from_iter((0..20).map(|_| client.follow(Some(start))));
+    for follower in &mut followers {
+        wait_for(follower.next()).await.unwrap().unwrap();
+    }
+    for _ in 0..60 {
+        let record = super::cluster::build_record(0);
+        let record = kiravale_client::Record { payload: vec![7; 200_000].into(), ..record };
+        wait_for(writer.submit(record)).await.unwrap();
+    }
+    // No event shows that the followers have filled their windows.
+    let home = client.select_validator(ValidatorIndex(0));
+    for _ in 0..600 {
+        let result = tokio::time::timeout(Duration::from_secs(5), home.get_head()).await;
+        assert!(matches!(result, Ok(Ok(_))), "L14: {result:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}

@@ -1,0 +1,156 @@
+//! Open bugs of a client whose requests wait for a predecessor or for a quorum.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kiravale_flow::{
+    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
+    SubmitterConfig,
+};
+use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
+
+const HOME: ValidatorIndex = ValidatorIndex(0);
+const STEP_MS: usize = 5;
+const REPLY_DELAY_MS: u64 = 50;
+const MISSING_ID: RequestId = RequestId([255; 16]);
+
+#[derive(Clone, Copy)]
+struct Request {
+    index: u8,
+    is_waiting: bool,
+}
+
+#[derive(Default)]
+struct Scenario {
+    seed: u64,
+    /// The requests whose predecessor is missing. They are submitted at time 0.
+    waiting_count: u8,
+    /// When one independent request is submitted.
+    submitted_at_ms: u64,
+    /// How long a request occupies the client's uplink.
+    upload_ms: u64,
+    /// Whether the home validator drops all requests.
+    is_home_censoring: bool,
+    /// If above 0, the home validator never has a quorum, and the others are down until then.
+    outage_end_ms: u64,
+}
+
+impl PendingRequest for Request {
+    fn get_byte_count(&self) -> u64 {
+        1000
+    }
+
+    fn get_request_id(&self) -> RequestId {
+        RequestId([self.index; 16])
+    }
+
+    fn get_predecessor(&self) -> Option<RequestId> {
+        self.is_waiting.then_some(MISSING_ID)
+    }
+
+    fn get_expires_at(&self) -> Timestamp {
+        Timestamp(u64::MAX)
+    }
+}
+
+impl Scenario {
+    /// Returns how long the independent request takes after its submission and the outage, up to 60 s.
+    fn measure_latency_ms(&self) -> u64 {
+        let response_timeout = Duration::from_millis(1200);
+        let config =
+            SubmitterConfig { home: HOME, validator_count: 4, response_timeout, seed: self.seed };
+        let (mut submitter, mut uploads) = (Submitter::new(config), VecDeque::new());
+        let (start_ms, mut link_free_at_ms) = (self.submitted_at_ms.max(self.outage_end_ms), 0);
+        for index in 0..self.waiting_count {
+            submitter.push_request(Request { index, is_waiting: true });
+        }
+        for now_ms in (0..start_ms + 60_000).step_by(STEP_MS) {
+            let now = Duration::from_millis(now_ms);
+            let is_down = |validator| validator != HOME && now_ms < self.outage_end_ms;
+            if now_ms == self.submitted_at_ms {
+                submitter.push_request(Request { index: self.waiting_count, is_waiting: false });
+            }
+            while let Some((_, validator, tag, request)) =
+                uploads.pop_front_if(|it: &mut (u64, _, _, _)| it.0 <= now_ms)
+            {
+                let Some(reply) = self.build_reply(validator, request) else { continue };
+                if submitter.handle_reply(validator, tag, reply, now).is_some() {
+                    return now_ms - start_ms;
+                }
+            }
+            for action in submitter.poll_actions(now, Timestamp(0)) {
+                match action {
+                    Action::OpenStream(validator) | Action::Send(validator, _)
+                        if is_down(validator) =>
+                    {
+                        submitter.handle_failure(validator, now);
+                    }
+                    Action::Send(validator, ClientMessage::Request { tag }) => {
+                        link_free_at_ms = link_free_at_ms.max(now_ms) + self.upload_ms;
+                        let request = *submitter.get_request(tag).unwrap();
+                        let reply_at_ms = link_free_at_ms + REPLY_DELAY_MS;
+                        uploads.push_back((reply_at_ms, validator, tag, request));
+                    }
+                    Action::OpenStream(validator) | Action::Send(validator, _) => {
+                        let credit = Credit {
+                            limit_bytes: u64::MAX,
+                            is_congested: false,
+                            alternatives: Vec::new(),
+                            peer_report: None,
+                        };
+                        submitter.handle_credit(validator, credit, now);
+                    }
+                    Action::CloseStream(validator) => uploads.retain(|it| it.1 != validator),
+                    Action::QueryStatus(validator) => {
+                        let is_ready = validator != HOME || self.outage_end_ms == 0;
+                        let report = StatusReport { is_ready, is_overloaded: false };
+                        let report = (!is_down(validator)).then_some(report);
+                        submitter.handle_status(validator, report, now);
+                    }
+                    Action::QueryOutcome { .. } => panic!("no request expires"),
+                }
+            }
+        }
+        60_000
+    }
+
+    fn build_reply(&self, validator: ValidatorIndex, request: Request) -> Option<Reply> {
+        let cause = match validator {
+            HOME if self.is_home_censoring => return None,
+            HOME if self.outage_end_ms > 0 => RefusalCause::NoQuorum,
+            _ if request.is_waiting => RefusalCause::PredecessorMissing,
+            _ => return Some(Reply::Recorded),
+        };
+        Some(Reply::Refused { cause, retry_after: Duration::ZERO, alternatives: Vec::new() })
+    }
+}
+
+#[test]
+#[should_panic(expected = "K852")]
+fn resends_of_waiting_requests_do_not_starve_an_independent_one() {
+    let scenario = Scenario { submitted_at_ms: 10_000, upload_ms: 160, ..Scenario::default() };
+    assert!(scenario.measure_latency_ms() < 1000);
+    let latency_ms = Scenario { waiting_count: 40, ..scenario }.measure_latency_ms();
+    assert!(latency_ms < 3000, "K852: {latency_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "K600")]
+fn waiting_requests_do_not_delay_a_failover() {
+    let scenario = Scenario { is_home_censoring: true, ..Scenario::default() };
+    assert!(scenario.measure_latency_ms() < 3000);
+    let latency_ms = Scenario { waiting_count: 12, ..scenario }.measure_latency_ms();
+    assert!(latency_ms < 6000, "K600: {latency_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "K540")]
+fn a_client_finds_the_quorum_within_5_s_after_a_long_outage() {
+    let measure_max_latency_ms = |outage_end_ms| {
+        let scenarios = (0..12).map(|seed| Scenario { seed, outage_end_ms, ..Scenario::default() });
+        scenarios.map(|it| it.measure_latency_ms()).max().unwrap()
+    };
+    assert!(measure_max_latency_ms(2000) < 5000);
+    let latency_ms = measure_max_latency_ms(50_000);
+    assert!(latency_ms < 5000, "K540: {latency_ms} ms");
+}
