@@ -5,6 +5,9 @@ KIRAVALE_OUTBOX_ROWS sets the scale of the last test.
 
 import json
 import os
+import select
+import socket
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -16,9 +19,9 @@ from uuid import uuid4
 import pytest
 
 from system_tests.gateway import READ_ONLY_TOKEN, TOKEN, Gateway
-from system_tests.outbox import RECORD_KINDS, JavaProgram, insert_rows, install_examples
+from system_tests.outbox import EXAMPLES, RECORD_KINDS, JavaProgram, insert_rows, install_examples
 from system_tests.postgresql import Database
-from system_tests.support import Devnet, pause_processes, wait_until
+from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
 from system_tests.test_confidentiality import export_rows, register_key
 from system_tests.test_key_rotation import rotate_key
 from system_tests.test_proxies import run_balancer
@@ -37,8 +40,8 @@ class Connectors:
     def start_gateway(self, *options: str) -> Gateway:
         return self.stack.enter_context(Gateway(self.devnet, *options))
 
-    def start_relay(self, url: str) -> JavaProgram:
-        arguments = ("OutboxRelay", f"jdbc:{self.database.url}", url)
+    def start_relay(self, *urls: str) -> JavaProgram:
+        arguments = ("OutboxRelay", f"jdbc:{self.database.url}", *urls)
         return self.stack.enter_context(JavaProgram(self.devnet, TOKEN, *arguments))
 
     def start_mirror(self, url: str) -> JavaProgram:
@@ -169,6 +172,35 @@ def test_a_deleted_row_stops_its_trade_unless_it_is_recorded(connectors: Connect
     )
     connectors.wait_for_certificates()
     assert [connectors.list_payloads(it) for it in ["invalid", "recorded"]] == [["2"], ["1", "2"]]
+
+
+def test_a_locked_row_does_not_make_the_relay_leave_its_gateway(connectors: Connectors) -> None:
+    gateway, database = connectors.start_gateway(), connectors.database
+    connectors.insert_row("locked", "1")
+    with (
+        socket.create_server(("127.0.0.1", 0)) as other_gateway,
+        subprocess.Popen(
+            ["psql", "-q", database.url], stdin=subprocess.PIPE, bufsize=0
+        ) as operator,
+    ):
+        assert operator.stdin
+        operator.stdin.write(b"BEGIN; SELECT FROM outbox FOR UPDATE;\n")
+        connectors.wait_for_count("pg_stat_activity WHERE state = 'idle in transaction'", 1)
+        other_url = f"http://127.0.0.1:{other_gateway.getsockname()[1]}"
+        connectors.start_relay(gateway.get_url(), other_url)
+        wait_until(lambda: connectors.list_payloads("locked"))
+        # The relay repeats the row each second.
+        assert select.select([other_gateway], [], [], 4)[0] == []
+    connectors.wait_for_certificates()
+
+
+def test_the_schema_refuses_a_database_that_cannot_hold_every_text(database: Database) -> None:
+    database.run_query("CREATE DATABASE legacy ENCODING 'WIN1252' TEMPLATE template0")
+    url = database.url.replace("/postgres?", "/legacy?")
+    command = ["psql", url, "--file", str(EXAMPLES / "schema.sql")]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert "expected UTF8" in result.stderr
+    assert "CREATE TABLE" not in result.stdout
 
 
 def test_the_mirror_refills_a_restored_table(connectors: Connectors) -> None:

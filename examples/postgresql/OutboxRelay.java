@@ -120,7 +120,8 @@ public class OutboxRelay {
             relayRow(row, gatewayUrls.get(index));
         } catch (IOException | SQLException | RuntimeException error) {
             System.err.println("retrying row " + row.id + ": " + error);
-            gatewayIndex.compareAndSet(index, (index + 1) % gatewayUrls.size());
+            // One row's failure in the database would otherwise send all calls back to a gateway that hangs.
+            if (!(error instanceof SQLException)) gatewayIndex.compareAndSet(index, (index + 1) % gatewayUrls.size());
             Thread.sleep(RETRY_DELAY_MS);
         } finally {
             busyTradeIds.remove(row.tradeId);
@@ -139,7 +140,7 @@ public class OutboxRelay {
             var request = HttpRequest.newBuilder(URI.create(gatewayUrl + "/v1/records"))
                 .header("Idempotency-Key", row.requestId)
                 .POST(HttpRequest.BodyPublishers.ofString(row.body));
-            var response = callGateway(request, 200, 400, 409, 413);
+            var response = callGateway(request, 200, 400, 409, 413, 424);
             var statement = response.statusCode() == 200 ? STORE_CERTIFICATE : STORE_ERROR;
             runStatement(statement, result -> null, response.body(), row.id, row.digest);
         }

@@ -1,3 +1,13 @@
+BEGIN;
+
+-- In another encoding, one record or row with a foreign character would stop both programs.
+DO $$
+BEGIN
+    IF current_setting('server_encoding') <> 'UTF8' THEN
+        RAISE 'server_encoding is %, expected UTF8', current_setting('server_encoding');
+    END IF;
+END $$;
+
 -- The application inserts kind, trade_id and payload, in the transaction of its own change.
 CREATE TABLE outbox (
     id bigint PRIMARY KEY,
@@ -50,3 +60,5 @@ CREATE TABLE mirror (
     -- Null if it is encrypted, and the gateway cannot decrypt it.
     payload bytea
 );
+
+COMMIT;
