@@ -46,3 +46,8 @@ stop that would have to wait over 10 s for it, costs a rebuild of the indexes at
   failure: uncommitted batches now outlive their set, so a fix must copy them in parts. A rotation of a running voter does not take this path.
 - A rotation under 0.4.0 has left a file in which the current key wraps the old secret. No local state can tell a genuine one from one that was put back, so only another rotation ends that.
 - While `validator.key` holds the retired key, a start accepts a vote log of its secret, because a crash leaves the same files.
+
+**A regression of the first fix.** A model-made test rotated a key while the volume of `vote-log/` was not yet mounted. The old secret was dropped, so the intact log that returned
+was lost, and with two such validators nothing committed. `storage-secret` now keeps the replaced secret while the log is absent or records a state loss, and each start or recovery converts what it finds
+(`vote_log_that_returns_after_a_rotation_is_intact`). Until then the retired key can forge a vote log of that validator. Postponing the move of the key instead would have blocked the
+next rotation's `next-validator.key`, and refusing the start would have made a real loss manual.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kiravale_consensus::{
-    LogError, Record, StateRecord, create_replay_filter, decode_log, verify_logged_message,
+    LogError, Record, StateRecord, create_replay_filter, decode_log, is_state_lost,
+    verify_logged_message,
 };
 use kiravale_ledger::{
     Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker, store_committee,
@@ -133,6 +134,17 @@ pub(crate) fn has_earlier_start(
         }
         Err(error) => matches!(error, LogError::LaterSet(_)),
     })
+}
+
+/// Returns whether the log is absent, or records a state loss. It may then stand in for a volume that
+/// is not mounted.
+pub(crate) fn may_be_substitute(data_path: &Path, committee: &Committee) -> bool {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let Ok(Ok(log)) = UnauthenticatedLog::read(Disk::default(), &path) else { return true };
+    match decode_log(log.records, committee) {
+        Ok(records) => is_state_lost(&records),
+        Err(error) => !matches!(error, LogError::LaterSet(_)),
+    }
 }
 
 pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {

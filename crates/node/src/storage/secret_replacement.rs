@@ -25,7 +25,8 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     );
     let key =
         directory.secret_file.replace_secret(&committee, &keys.secret, &mut |key, next_key| {
-            directory.replace_file_keys(&committee, key, next_key)
+            // The operator has ruled out another log, and a thief may know `key`.
+            directory.replace_file_keys(&committee, key, next_key).map(|_| true)
         })?;
     let ledger = Ledger::open(&path, committee, LedgerOptions { key, ..Default::default() })
         .with_context(|| format!("cannot rebuild the indexes in {path:?}"))?;

@@ -2,7 +2,7 @@
 //!
 //! It derives from the validator key, unless `replace-storage-secret` or a rotation under release 0.4.0 has
 //! left another one in a file, wrapped by that key. A rotation returns to the derived secret. The new key
-//! never wraps an earlier one, so no earlier content of the file gives a retired key any power.
+//! wraps an earlier one only while the vote log is absent or lost, because the original may yet return.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -21,8 +21,9 @@ pub(crate) const SECRET_FILE: &str = "storage-secret";
 const MAX_FILE_BYTES: u64 = 4096;
 
 /// Durably authenticates the vote log with the second secret instead of the first, and does or starts the
-/// same for the ledger. It may be repeated after a crash.
-pub(crate) type KeyReplacer<'a> = dyn FnMut(&StorageKey, &StorageKey) -> Result<()> + 'a;
+/// same for the ledger. It may be repeated after a crash. It returns whether the first secret may be
+/// dropped, which is so unless another vote log may return.
+pub(crate) type KeyReplacer<'a> = dyn FnMut(&StorageKey, &StorageKey) -> Result<bool> + 'a;
 
 #[derive(Debug)]
 pub struct SecretFile {
@@ -168,12 +169,22 @@ impl SecretFile {
     ) -> Result<LoadedSecret> {
         let (disk, path) = (Disk::default(), self.get_path());
         if !loaded.replaced_secrets.is_empty() {
-            for replaced in std::mem::take(&mut loaded.replaced_secrets) {
-                replace_key(&replaced, &loaded.secret)?;
-                replace_clock_key(&disk, &self.data_path, &replaced, &loaded.secret)
+            let mut is_complete = false;
+            for replaced in &loaded.replaced_secrets {
+                is_complete = replace_key(replaced, &loaded.secret)?;
+                replace_clock_key(&disk, &self.data_path, replaced, &loaded.secret)
                     .context("cannot authenticate the clock's state with the new secret")?;
             }
-            loaded.content = self.write_file(wrapping_key, &[&loaded.secret])?;
+            if is_complete {
+                loaded.replaced_secrets.clear();
+            } else {
+                tracing::warn!(
+                    "keeping the replaced storage secret, because the vote log is absent or lost; \
+                     restart the validator once it votes"
+                );
+            }
+            let secrets = [&loaded.secret].into_iter().chain(&loaded.replaced_secrets);
+            loaded.content = self.write_file(wrapping_key, &Vec::from_iter(secrets))?;
         } else if loaded.content.is_empty() && path.metadata().is_ok_and(|it| it.len() > 0) {
             tracing::error!(?path, "the storage secret is damaged");
             disk.rename_file(&path, &path.with_extension("damaged"))?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_consensus::{Config, Parameters, RecoveredState};
+use kiravale_consensus::{Config, Parameters, Phase, RecoveredState};
 use kiravale_ledger::{LedgerReader, VoteLog};
 use kiravale_types::Committee;
 use tokio::sync::oneshot;
@@ -35,7 +35,7 @@ use crate::membership::Follower;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
 use crate::storage::ledger_thread::LedgerCommand;
-use crate::storage::log_recovery::replace_log_key;
+use crate::storage::log_recovery::{may_be_substitute, replace_log_key};
 use crate::storage::log_thread::run_log_thread;
 use crate::storage::storage_secret::KeyReplacer;
 
@@ -115,7 +115,10 @@ impl NodeRuntime {
                 )?;
             }
             reader.get_syncer().replace_key(next_key)?;
-            Ok(services.integrity.trade_index.replace_key(next_key)?)
+            services.integrity.trade_index.replace_key(next_key)?;
+            // The log of a voting core has no state loss, so the set change need not wait for its read.
+            let is_voting = services.core.get_status().phase == Phase::Voting;
+            Ok(is_voting || !may_be_substitute(&directory.path, &committee))
         })?;
         let keys = &self.keys;
         services.verification_pool.set_committee(committee.clone());

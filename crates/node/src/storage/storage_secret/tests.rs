@@ -232,6 +232,35 @@ fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() 
 }
 
 #[test]
+fn vote_log_that_returns_after_a_rotation_is_intact() {
+    for (has_substitute, has_restart) in [(false, false), (true, false), (true, true)] {
+        let test = PendingRotation::new(true);
+        let (path, committee) = (test.directory.path(), &test.consortium.committee);
+        let [log_path, volume_path] = ["vote-log", "volume"].map(|name| path.join(name));
+        fs::rename(&log_path, &volume_path).unwrap();
+        fs::create_dir(&log_path).unwrap();
+        if has_substitute {
+            let (mut log, _) =
+                VoteLog::open(Disk::default(), &log_path, &test.first_secret).unwrap();
+            log.rotate([Record::State(StateRecord::StateLost).encode()]).unwrap();
+        }
+        let mut directory = DataDirectory::open(path).unwrap();
+        directory.load_keys(committee).unwrap();
+        if has_restart {
+            drop(directory);
+            test.load_secret().unwrap();
+            directory = DataDirectory::open(path).unwrap();
+        }
+        fs::remove_dir_all(&log_path).unwrap();
+        fs::rename(&volume_path, &log_path).unwrap();
+        let secret = directory.load_keys(committee).unwrap().storage;
+        assert!(test.has_record_under(&secret), "has_substitute is {has_substitute}");
+        let content = fs::read(path.join(SECRET_FILE)).unwrap();
+        assert_eq!(test.derive_next_secret().unwrap_keys(&content), Some(vec![secret]));
+    }
+}
+
+#[test]
 fn key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process() {
     let test = PendingRotation::new(true);
     let (path, first_set) = (test.directory.path(), &test.consortium);
