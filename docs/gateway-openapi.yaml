@@ -230,7 +230,7 @@ components:
       additionalProperties: false
       required: [position, request_id]
       properties:
-        error: { type: string, enum: [conflict, stream_rejected] }
+        error: { type: string, enum: [conflict, conflict_with_rejection, stream_rejected] }
         message: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         request_id: { type: string, format: uuid }

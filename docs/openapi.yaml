@@ -103,7 +103,7 @@ paths:
                 end_position: { $ref: "#/components/schemas/U64", description: Only earlier positions count }
       responses:
         "200":
-          description: An item for each id, `null` if it is absent. The list ends early once the requests found total 4 MiB.
+          description: An item for each id, `null` if it has no record. A rejection is no record, and `GetOutcome` returns it. The list ends early once the requests found total 4 MiB.
           content:
             application/json:
               schema:

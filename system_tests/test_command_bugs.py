@@ -79,14 +79,13 @@ def test_an_encryption_key_is_registered_from_its_public_file(devnet: Devnet) ->
     require_promise(result.returncode == 0, result.stderr)
 
 
-@mark_open_bug("K900")
 def test_an_auditor_gets_the_certificate_of_a_rejection(devnet: Devnet) -> None:
     submission = ("submit", *RECORD_OPTIONS, "--stream=K900", "--expected-version=0")
     option = f"--request-id={uuid4()}"
     devnet.run_json_command(*submission)
     devnet.run_command("kiravale", *submission, option, expected_code=5)
     result = run_script(devnet, f"kiravale get {option} --key {devnet.path}/keys/auditor-0.key")
-    require_promise(result.returncode == 5, result.stderr)
+    assert result.returncode == 5, result.stderr
 
 
 @mark_open_bug("K904")

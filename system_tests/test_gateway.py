@@ -40,10 +40,11 @@ def gateway(devnet: Devnet) -> Iterator[Gateway]:
         yield gateway
 
 
-def verify_certificate(devnet: Devnet, response: Any) -> str:
+def verify_certificate(devnet: Devnet, response: Any, expected_code: int = 0) -> str:
     """Verifies it from the genesis file alone."""
     (devnet.working_directory / "response.json").write_text(json.dumps(response["certificate"]))
-    return devnet.run_command("kiravale", "verify", "response.json", "--validator-sets=absent.json")
+    command = ("kiravale", "verify", "response.json", "--validator-sets=absent.json")
+    return devnet.run_command(*command, expected_code=expected_code)
 
 
 def test_documented_example_works(devnet: Devnet) -> None:
@@ -109,7 +110,7 @@ def test_the_loser_of_a_race_gets_a_certified_rejection(devnet: Devnet, gateway:
     assert (winner["streams"][0]["version"], loser["error"]) == (2, "stream_rejected")
     assert loser["rejection"]["last_position"] == winner["position"]
     assert loser["rejection"]["last_writer"] == "member-1"
-    assert "by member-1" in verify_certificate(devnet, loser)
+    assert "by member-1" in verify_certificate(devnet, loser, expected_code=5)
     retry = gateway.submit_record("release", 409, streams=[release], version_observed=True)
     assert retry["position"] == loser["position"]
     assert gateway.call_route("/v1/records?idempotency_key=release")[0] == 409

@@ -6,7 +6,6 @@ from uuid import uuid4
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import Gateway
 from system_tests.support import EXECUTABLE, SDK_PYTHON, TIMEOUT_S, Devnet
 from system_tests.test_http import OPENAPI, call_operation, write_curl_config
@@ -31,7 +30,6 @@ def submit_rejected_update(devnet: Devnet, *options: str) -> int:
     return int(devnet.run_json_command(*command, expected_code=REJECTED_CODE)["entry"]["position"])
 
 
-@mark_open_bug("L26")
 @pytest.mark.parametrize(
     "verifier", [[str(EXECUTABLE)], [SDK_PYTHON, "-m", "kiravale"]], ids=["rust", "python"]
 )
@@ -43,20 +41,29 @@ def test_a_verifier_prints_a_rejection_and_exits_with_5(
     process = run_process(devnet, *verifier, "verify", name, f"--certificate-output=copy-{name}")
     assert "kind          rejection" in process.stdout
     assert (devnet.working_directory / f"copy-{name}").exists()
-    require_promise(process.returncode == REJECTED_CODE, f"exit status {process.returncode}")
+    assert process.returncode == REJECTED_CODE
 
 
-@mark_open_bug("K842")
 def test_an_auditor_finds_the_record_and_the_rejection_of_one_id(devnet: Devnet) -> None:
     option = f"--request-id={uuid4()}"
     winner = devnet.run_json_command(*SUBMIT, option, f"--key={devnet.path}/keys/client-1.key")
     positions = [winner["entry"]["position"], submit_rejected_update(devnet, option)]
     key_option = f"--key={devnet.path}/keys/auditor-0.key"
     process = run_process(devnet, "kiravale", "get", option, key_option)
-    require_promise(f"positions {positions}" in process.stderr, f"{process}")
+    assert f"positions {positions}" in process.stderr, process
 
 
-@mark_open_bug("K843")
+@pytest.mark.parametrize("key_name", ["auditor-0", "governance-0"])
+def test_get_with_another_key_than_a_clients_prints_a_rejection(
+    devnet: Devnet, key_name: str
+) -> None:
+    option = f"--request-id={uuid4()}"
+    position = submit_rejected_update(devnet, option)
+    command = ("get", option, f"--key={devnet.path}/keys/{key_name}.key")
+    certificate = devnet.run_json_command(*command, expected_code=REJECTED_CODE)
+    assert certificate["entry"]["position"] == position
+
+
 def test_the_gateway_tells_a_conflict_with_a_rejection_from_one_with_a_record(
     devnet: Devnet,
 ) -> None:
@@ -66,11 +73,10 @@ def test_the_gateway_tells_a_conflict_with_a_rejection_from_one_with_a_record(
         assert rejection["error"] == "stream_rejected"
         conflict = gateway.submit_record("K843", 409, payload="other")
     assert conflict["position"] == rejection["position"]
-    require_promise(conflict["error"] == "conflict_with_rejection", f"{conflict['error']=}")
+    assert conflict["error"] == "conflict_with_rejection"
     assert "already recorded" not in conflict["message"]
 
 
-@mark_open_bug("K850")
 def test_a_lookup_over_http_finds_a_rejection_or_its_specification_excludes_it(
     devnet: Devnet,
 ) -> None:
@@ -81,4 +87,4 @@ def test_a_lookup_over_http_finds_a_rejection_or_its_specification_excludes_it(
     body = {"request_ids": [request_id], "end_position": end_position}
     response = call_operation(devnet, "FindRequests", "/v1/lookups", body)
     is_excluded = "reject" in json.dumps(OPENAPI["paths"]["/v1/lookups"])
-    require_promise(response["expires_at"] != [None] or is_excluded, f"{response=}")
+    assert response["expires_at"] != [None] or is_excluded

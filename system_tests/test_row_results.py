@@ -71,16 +71,14 @@ def test_rows_behind_a_converted_stream_row_have_true_results(devnet: Devnet) ->
     assert [it["position"] for it in results] == [positions.get(it["request_id"]) for it in rows]
 
 
-@mark_open_bug("K844")
 def test_an_import_with_streams_is_finished_from_a_crlf_copy(devnet: Devnet) -> None:
     rows = build_updates("K844", 20)
     assert submit_rows(devnet, rows[:10])[0].returncode == 0
     process, _ = submit_rows(devnet, convert_line_ends(rows))
-    require_promise(process.returncode == 0, process.stderr)
+    assert process.returncode == 0, process.stderr
     assert devnet.run_json_command("stream", "K844", "--last")["version"] == len(rows)
 
 
-@mark_open_bug("K845")
 def test_a_conflict_with_a_rejection_does_not_end_the_file(devnet: Devnet) -> None:
     rejected = build_row("K845", stream="K845", expected_version=7)
     assert submit_rows(devnet, [rejected])[0].returncode == 5
@@ -89,12 +87,11 @@ def test_a_conflict_with_a_rejection_does_not_end_the_file(devnet: Devnet) -> No
     process, _ = submit_rows(devnet, [conflicting, build_row("K845"), *others])
     assert process.returncode == 1
     positions = read_positions(devnet)
-    count = sum(row["request_id"] in positions for row in others)
-    is_named = "line 1:" in process.stderr
-    require_promise(is_named and count == len(others), f"{count} rows: {process.stderr}")
+    assert all(row["request_id"] in positions for row in others)
+    assert "900 of 902 rows are certified" in process.stderr
+    assert "line 1: request id was rejected" in process.stderr and "line 2:" in process.stderr
 
 
-@mark_open_bug("K846")
 def test_each_row_behind_a_conflicting_stream_row_has_a_true_result(devnet: Devnet) -> None:
     original = build_row("K846", "USD 100", stream="K846")
     assert submit_rows(devnet, [original])[0].returncode == 0
@@ -102,7 +99,8 @@ def test_each_row_behind_a_conflicting_stream_row_has_a_true_result(devnet: Devn
     process, results = submit_rows(devnet, rows)
     assert process.returncode == 1
     position = read_positions(devnet).get(rows[1]["request_id"])
-    require_promise([it["position"] for it in results] == [None, position], f"{results=}")
+    assert [it["position"] for it in results] == [None, position]
+    assert results[0]["conflict_position"] == read_positions(devnet)[original["request_id"]]
     assert position is not None or "line 2" in process.stderr
 
 
@@ -148,7 +146,6 @@ def test_rows_that_release_0_3_0_imported_are_not_recorded_again(devnet: Devnet)
     require_promise(count == 1, f"the row has {count} records")
 
 
-@mark_open_bug("K849")
 def test_a_file_names_a_member_that_its_host_does_not_know_yet(new_devnet: Devnet) -> None:
     devnet, port = new_devnet, find_free_port()
     devnet.run_script(f"""
@@ -161,22 +158,20 @@ def test_a_file_names_a_member_that_its_host_does_not_know_yet(new_devnet: Devne
         wait_until(lambda: '"new"' in devnet.run_script("kiravale status --json || true"))
         rows = [build_row("K849", stream="K849", writers=["member-0", "new"])]
         process, _ = submit_rows(devnet, rows, "--genesis=host/genesis.json")
-    assert process.returncode == 0 or "is not the name of a member" in process.stderr
-    require_promise(process.returncode == 0, process.stderr)
+    assert process.returncode == 0, process.stderr
 
 
-@mark_open_bug("K854")
 def test_an_after_chain_across_the_trades_of_a_large_file_is_recorded(devnet: Devnet) -> None:
     rows = [build_row(f"K854-{index}") for index in range(2000)]
     for index in range(1000):
         rows.append(build_row(f"K854-chain-{index}", after=rows[-1]["request_id"]))
-    command = f"timeout 25 kiravale submit --file {write_rows(devnet, rows)} >&2; echo $?"
-    status = devnet.run_command("bash", "-c", command).strip()
-    assert status in ("0", "124")
-    require_promise(status == "0", "the file takes over 25 s")
+    # At one row per resend timer, the chain would outlast `TIMEOUT_S`.
+    process, results = submit_rows(devnet, rows)
+    assert process.returncode == 0, process.stderr
+    positions = [it["position"] for it in results[1999:]]
+    assert positions == sorted(positions)
 
 
-@mark_open_bug("K855")
 def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) -> None:
     started_at, first = time.time(), build_row("K855")
     assert submit_rows(devnet, [first])[0].returncode == 0
@@ -184,8 +179,7 @@ def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) 
     assert submit_rows(devnet, [row], "--timeout-s=900")[0].returncode == 0
     entry = devnet.run_json_command("get", f"--request-id={row['request_id']}")["entry"]
     lifetime_s = entry["request"]["envelope"]["expires_at"] / 1000 - started_at
-    assert 0 < lifetime_s < 86_400
-    require_promise(lifetime_s >= 900, f"the request expires after {lifetime_s:.0f} s")
+    assert lifetime_s >= 900
 
 
 @mark_open_bug("L5")

@@ -1,4 +1,4 @@
-# K842: a search by request id hides a rejection behind another member's record (open)
+# K842: a search by request id hides a rejection behind another member's record
 
 **Found by** a model-made test of release 0.4.0.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `sort_records` in `crates/client/src/members.rs` drops rejections.
 
-**Fix.** None yet.
+**Fix.** `Client::search_request_entries` returns records and rejections. The console lists them all, and an auditor's `get` names all positions.
+`find_request` and `search_request_id` still return only records, because their callers take each result for one.
 
-**Test.** `test_an_auditor_finds_the_record_and_the_rejection_of_one_id` in `system_tests/test_rejections.py`. It is an expected failure.
+**Test.** `test_an_auditor_finds_the_record_and_the_rejection_of_one_id` in `system_tests/test_rejections.py`. It fails without the fix.

@@ -1,4 +1,4 @@
-# K844: an import with streams cannot be finished from a CRLF copy (open)
+# K844: an import with streams cannot be finished from a CRLF copy
 
 **Found by** a model-made test of release 0.4.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The command ignores line ends only after the chain has counted the conflict as a failure.
 
-**Fix.** None yet.
+**Fix.** `compare_content` in `crates/client/src/outcome.rs` has the rule for line ends, and a chain applies it before it sees a conflict. The
+command's own comparison is deleted, and `start_row_submission` takes `is_text`. A rejection has no payload, so a converted copy of a rejected row is
+still a conflict.
 
-**Test.** `test_an_import_with_streams_is_finished_from_a_crlf_copy` in `system_tests/test_row_results.py`. It is an expected failure.
+**Test.** `test_an_import_with_streams_is_finished_from_a_crlf_copy` in `system_tests/test_row_results.py`. It fails without the fix.

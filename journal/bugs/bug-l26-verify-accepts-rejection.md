@@ -1,4 +1,4 @@
-# L26: `verify` exits with 0 for a rejection (open)
+# L26: `verify` exits with 0 for a rejection
 
 **Found by** a model-made test of release 0.4.0.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Both verifiers report a rejection as a failure only with `--payload-output`.
 
-**Fix.** None yet.
+**Fix.** Both verifiers print the rejection, write `--certificate-output`, and then exit with 5, also with `--attachment`. A script that expects 0 for
+a rejection must accept 5.
 
-**Test.** `test_a_verifier_prints_a_rejection_and_exits_with_5` in `system_tests/test_rejections.py`. It is an expected failure.
+**Test.** `test_a_verifier_prints_a_rejection_and_exits_with_5` in `system_tests/test_rejections.py`. It fails without the fix.

@@ -15,6 +15,7 @@ from kiravale.encoding import decode_binary, encode_binary
 VECTORS = REPOSITORY / "test-vectors"
 CERTIFICATE = VECTORS / "valid/commit-votes.json"
 EXIT_STATUSES = {"valid": 0, "invalid": 1, "invalid-validator-sets": 1, "undecided": 3}
+REJECTION, REJECTED_STATUS = VECTORS / "valid/stream-rejection.json", 5
 
 
 def compare_verifiers(
@@ -27,7 +28,8 @@ def compare_verifiers(
     python_output = capfd.readouterr()
     assert (rust_status, python_status) == (expected_status,) * 2, (rust_output, python_output)
     assert python_output.out == rust_output.out
-    assert bool(python_output.out) != python_output.err.startswith("error: ")
+    assert bool(python_output.out) == (expected_status in (0, REJECTED_STATUS))
+    assert python_output.err.startswith("error: ") == (expected_status != 0)
 
 
 @pytest.mark.parametrize("name", sorted(str(it.relative_to(VECTORS)) for it in VECTORS.glob("*/*")))
@@ -35,8 +37,9 @@ def test_vector(capfd: pytest.CaptureFixture[str], name: str) -> None:
     path = VECTORS / name
     is_history = path.parent.name == "invalid-validator-sets"
     arguments = [CERTIFICATE, "--validator-sets", path] if is_history else [path]
+    expected_status = REJECTED_STATUS if path == REJECTION else EXIT_STATUSES[path.parent.name]
     for options in [[], ["--json"]]:
-        compare_verifiers(capfd, EXIT_STATUSES[path.parent.name], *arguments, *options)
+        compare_verifiers(capfd, expected_status, *arguments, *options)
 
 
 @pytest.mark.parametrize(

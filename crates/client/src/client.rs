@@ -265,17 +265,22 @@ impl Client {
 
     /// Like [`Client::start_submission`], for a row of a file. The rows of each trade are ordered,
     /// except those with `is_recorded`, whose ids are in the ledger. Each update builds on the preceding
-    /// row of its stream, and the first one's version counts as observed.
+    /// row of its stream, and the first one's version counts as observed. With `is_text`, a record whose
+    /// payload differs only in its line ends is the same row.
     pub async fn start_row_submission(
         &self,
         record: Record,
         is_recorded: bool,
+        is_text: bool,
     ) -> Result<Submission, Error> {
         // The id of an update may be recorded with other content, which its successors must not pass.
         if is_recorded && record.streams.is_empty() {
-            return self.queue_unordered_record(record).await;
+            let identity = self.0.reader.pool.identity.clone();
+            let expected = is_text.then(|| Box::new((record.clone(), identity)));
+            let submission = self.queue_unordered_record(record).await?;
+            return Ok(Submission { record: expected, ignores_line_ends: is_text, ..submission });
         }
-        self.queue_chained_record(record, Scope::Row).await
+        self.queue_chained_record(record, Scope::Row { is_text }).await
     }
 
     async fn queue_record(&self, record: Record, scope: Scope) -> Result<Submission, Error> {

@@ -33,8 +33,9 @@ pub enum Error {
     /// The request never commits: [`crate::Record::after`] cannot take effect.
     #[error("invalid `after`: {0}")]
     After(&'static str),
-    /// The request never commits: this certificate holds its id with other content (R2).
-    #[error("request id is already recorded with other content at position {}{}", .0.entry.position, explain_encrypted_conflict(.0))]
+    /// The request never commits: this certificate holds its id with other content (R2). It is that of a
+    /// record, or of a rejection if [`kiravale_types::Request::get_rejection`] returns one.
+    #[error("{}", describe_conflict(.0))]
     Conflict(Box<CommitCertificate>),
     /// The request never commits: it failed a condition of a stream, and this is the certificate of its
     /// rejection (R6). [`kiravale_types::Request::get_rejection`] names the stream's last record.
@@ -119,11 +120,19 @@ fn describe_rejection(certificate: &CommitCertificate) -> String {
     certificate.entry.request.get_rejection().map(|it| it.to_string()).unwrap_or_default()
 }
 
-fn explain_encrypted_conflict(certificate: &CommitCertificate) -> &'static str {
-    EncryptedPayload::from_request(&certificate.entry.request).map_or("", |_| {
+fn describe_conflict(CommitCertificate { entry, .. }: &CommitCertificate) -> String {
+    let position = entry.position;
+    if entry.request.get_rejection().is_some() {
+        return format!(
+            "request id was rejected at position {position} with other content; a new attempt \
+             needs a new id"
+        );
+    }
+    let explanation = EncryptedPayload::from_request(&entry.request).map_or("", |_| {
         ", or for other recipients, or under a replaced encryption key that this client lacks; \
          decrypt that record before you use another id"
-    })
+    });
+    format!("request id is already recorded with other content at position {position}{explanation}")
 }
 
 impl From<EncryptionError> for Error {

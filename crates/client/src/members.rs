@@ -99,13 +99,22 @@ impl Client {
         match self.find_known_member(client).await? {
             Some(name) => run_in_task(self.clone().search_member(name, request_id))
                 .await
-                .and_then(sort_records),
+                .map(sort_entries)
+                .and_then(select_records),
             None => self.search_request_id(request_id).await,
         }
     }
 
     /// Returns the records of all members that have `request_id`, in ledger order.
     pub async fn search_request_id(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Vec<CommitCertificate>, Error> {
+        self.search_request_entries(request_id).await.and_then(select_records)
+    }
+
+    /// Returns the records and the rejections of all members that have `request_id`, in ledger order.
+    pub async fn search_request_entries(
         &self,
         request_id: RequestId,
     ) -> Result<Vec<CommitCertificate>, Error> {
@@ -130,7 +139,7 @@ impl Client {
             run_in_task(self.clone().search_member(name, request_id))
         })
         .await?;
-        sort_records(records.concat())
+        Ok(sort_entries(records.concat()))
     }
 
     /// The signer of a record has a member, so a validator that knows none is behind or faulty.
@@ -230,15 +239,19 @@ impl ValidatorClient {
     }
 }
 
-/// It omits rejections, and fails with one if there is no record.
-fn sort_records(entries: Vec<CommitCertificate>) -> Result<Vec<CommitCertificate>, Error> {
-    let (mut records, mut rejections): (Vec<_>, Vec<_>) =
+fn sort_entries(mut entries: Vec<CommitCertificate>) -> Vec<CommitCertificate> {
+    entries.sort_by_key(|it| it.entry.position);
+    entries.dedup_by_key(|it| it.entry.position);
+    entries
+}
+
+/// It omits rejections, and fails with the last one if there is no record.
+fn select_records(entries: Vec<CommitCertificate>) -> Result<Vec<CommitCertificate>, Error> {
+    let (records, mut rejections): (Vec<_>, Vec<_>) =
         entries.into_iter().partition(|it| it.entry.request.get_rejection().is_none());
     if let Some(rejection) = rejections.pop().filter(|_| records.is_empty()) {
         return Err(Error::StreamRejected(Box::new(rejection)));
     }
-    records.sort_by_key(|record| record.entry.position);
-    records.dedup_by_key(|record| record.entry.position);
     Ok(records)
 }
 

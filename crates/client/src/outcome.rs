@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use kiravale_types::CommitCertificate;
+use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
 use tokio::sync::{mpsc, oneshot};
 
@@ -23,6 +24,8 @@ pub struct Submission {
     pub(crate) record: Option<Box<(Record, Arc<Identity>)>>,
     /// Whether it shares the request of an earlier call, whose content may differ in any outcome.
     pub(crate) is_retry: bool,
+    /// Whether a payload that differs from that of `record` only in its line ends is the same content.
+    pub(crate) ignores_line_ends: bool,
     /// Keeps the submitter running while a chain holds the request.
     pub(crate) _jobs: Option<mpsc::UnboundedSender<Job>>,
     /// Keeps the client that has yet to sign the request.
@@ -34,8 +37,14 @@ pub(crate) type Outcome = Result<CommitCertificate, Error>;
 impl Submission {
     pub(crate) fn open_channel() -> (oneshot::Sender<Outcome>, Self) {
         let (sender, outcome) = oneshot::channel();
-        let submission =
-            Self { outcome, record: None, is_retry: false, _jobs: None, _client: None };
+        let submission = Self {
+            outcome,
+            record: None,
+            is_retry: false,
+            ignores_line_ends: false,
+            _jobs: None,
+            _client: None,
+        };
         (sender, submission)
     }
 
@@ -51,6 +60,10 @@ impl Future for Submission {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let result = ready!(self.outcome.poll_unpin(context)).unwrap_or(Err(Error::Closed));
+        let ignores_line_ends = self.ignores_line_ends;
+        let compare_content = |expected: &(Record, Arc<Identity>), certificate| {
+            compare_content(&expected.0, &expected.1, ignores_line_ends, certificate)
+        };
         let result = match (self.record.take(), result) {
             (Some(record), Err(Error::Conflict(it))) => compare_content(&record, *it),
             (Some(record), Err(Error::StreamRejected(it))) if self.is_retry => {
@@ -71,13 +84,24 @@ pub(crate) fn send_outcome(callers: Vec<oneshot::Sender<Outcome>>, outcome: Outc
     }
 }
 
-fn compare_content(
-    (record, identity): &(Record, Arc<Identity>),
+/// Returns the outcome of `record`, whose id has the entry of `certificate`.
+pub(crate) fn compare_content(
+    record: &Record,
+    identity: &Identity,
+    ignores_line_ends: bool,
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
+    let has_same_text = || {
+        let payload =
+            identity.consortium.decrypt_payload(request, &identity.config.encryption_keys);
+        payload.is_ok_and(|payload| {
+            normalize_line_ends(&payload) == normalize_line_ends(&record.payload)
+                && identity.has_same_payload(&Record { payload, ..record.clone() }, request)
+        })
+    };
     if (request.get_envelope_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
-        && identity.has_same_payload(record, request)
+        && (identity.has_same_payload(record, request) || ignores_line_ends && has_same_text())
         && let Ok(updates) = StreamUpdate::resolve_all(
             &record.streams,
             &identity.consortium.get_committee(),

@@ -155,6 +155,9 @@ pub(crate) async fn build_outcome_response(
     let message = result.as_ref().err().map(Error::to_string);
     let (status, error_name, certificate) = match result {
         Ok(certificate) => (StatusCode::OK, None, certificate),
+        Err(Error::Conflict(original)) if original.entry.request.get_rejection().is_some() => {
+            (StatusCode::CONFLICT, Some("conflict_with_rejection"), *original)
+        }
         Err(Error::Conflict(original)) => (StatusCode::CONFLICT, Some("conflict"), *original),
         Err(Error::StreamRejected(rejection)) => {
             (StatusCode::CONFLICT, Some("stream_rejected"), *rejection)

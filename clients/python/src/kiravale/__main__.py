@@ -42,18 +42,21 @@ _REJECTED_STATUS = 5
 def main(command_line: list[str] | None = None) -> int:
     arguments = _parse_arguments(sys.argv[1:] if command_line is None else command_line)
     try:
-        output = _verify_file(arguments)
+        _verify_file(arguments)
     except (KiravaleError, OSError) as error:
         print(f"error: {escape_text(str(error)):.1000}".replace("\\\\", "\\"), file=sys.stderr)
         if isinstance(error, StreamRejectedError):
             return _REJECTED_STATUS
         return _UNDECIDED_STATUS if isinstance(error, UnknownValidatorSetError) else 1
+    return 0
+
+
+def _print_output(output: str) -> None:
     with (
         contextlib.suppress(BrokenPipeError),
         open(sys.stdout.fileno(), "wb", closefd=False) as stdout,
     ):
         stdout.write(output.encode() + b"\n")
-    return 0
 
 
 def _parse_arguments(command_line: list[str]) -> argparse.Namespace:
@@ -96,7 +99,7 @@ def _build_parser() -> argparse.ArgumentParser:
     return parser
 
 
-def _verify_file(arguments: argparse.Namespace) -> str:
+def _verify_file(arguments: argparse.Namespace) -> None:
     try:
         consortium = Consortium.read_files(arguments.genesis, arguments.validator_sets)
     except FileNotFoundError:
@@ -104,10 +107,13 @@ def _verify_file(arguments: argparse.Namespace) -> str:
         consortium = Consortium(read_json_file(Genesis, arguments.genesis))
     document = parse_text_file(arguments.file, _parse_document)
     if isinstance(document, Evidence):
-        return _verify_evidence(arguments, document, consortium)
-    if isinstance(document, StreamProof):
-        return _verify_stream(arguments, document, consortium)
-    return _verify_certificate(arguments, document, consortium)
+        _print_output(_verify_evidence(arguments, document, consortium))
+    elif isinstance(document, StreamProof):
+        _print_output(_verify_stream(arguments, document, consortium))
+    else:
+        _print_output(_verify_certificate(arguments, document, consortium))
+        if document.entry.request.rejected_kind:
+            raise StreamRejectedError(document)
 
 
 def _parse_document(text: str) -> CommitCertificate | Evidence | StreamProof:

@@ -28,12 +28,15 @@ class SignerError(KiravaleError):
 
 
 class ConflictError(KiravaleError):
-    """The request id is recorded with other content, which `certificate` holds."""
+    """The request id is recorded or rejected with other content, which `certificate` holds."""
 
     def __init__(self, certificate: "CommitCertificate") -> None:
         position = certificate.entry.position
         super().__init__(
-            f"request id is already recorded with other content at position {position}"
+            f"request id was rejected at position {position} with other content; "
+            "a new attempt needs a new id"
+            if certificate.entry.request.rejected_kind
+            else f"request id is already recorded with other content at position {position}"
         )
         self.certificate = certificate
 

@@ -139,7 +139,7 @@ async fn get_by_request_id(
             let is_client = connection.get_consortium().find_client_member(&key.client).is_some();
             ensure!(is_client, "--key is not a client key, so --validator needs --client");
         } else if let Some(record) =
-            select_record(connection.client.find_request(request_id).await?)?
+            select_record(find_entries(connection, request_id, member.is_some()).await?)?
         {
             return Ok(record);
         } else {
@@ -151,6 +151,21 @@ async fn get_by_request_id(
          that the request will never commit",
         absent_at_head.map_or(0, |head| head.header.entry_count)
     )
+}
+
+/// Returns the records and rejections of the key's member if it `has_member`, or else of all members.
+async fn find_entries(
+    connection: &Connection,
+    request_id: RequestId,
+    has_member: bool,
+) -> Result<Vec<CommitCertificate>, Error> {
+    if !has_member {
+        return connection.client.search_request_entries(request_id).await;
+    }
+    match connection.client.find_request(request_id).await {
+        Err(Error::StreamRejected(rejection)) => Ok(vec![*rejection]),
+        result => result,
+    }
 }
 
 /// Fails if `records`, which have one request id, are several.

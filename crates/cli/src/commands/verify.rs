@@ -19,7 +19,7 @@ use super::GenesisArgument;
 use super::stream::{MAX_PROOF_BYTES, PROOF_PREFIXES, verify_proof};
 use crate::attachment::SaltArgument;
 use crate::output::{escape_text, print_json, print_line};
-use crate::record::RecordArguments;
+use crate::record::{RecordArguments, require_record};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -114,15 +114,18 @@ fn verify_record(
             consortium.decrypt_certificate(certificate, &arguments.record.encryption.read_keys()?)
         }
     };
-    if let Some(attachment) = &arguments.attachment {
+    // A rejection has no payload.
+    let is_record = certificate.entry.request.get_rejection().is_none();
+    let attachment = arguments.attachment.as_ref().filter(|_| is_record);
+    if let Some(attachment) = attachment {
         arguments.salt.check_payload(attachment, &plaintext.clone()?)?;
     }
     let output = arguments.record.open_plaintext_output(disclosure.is_some())?;
     output.write_decrypted_record(certificate, plaintext, consortium)?;
-    match arguments.attachment.as_ref().filter(|_| !arguments.record.json) {
-        Some(attachment) => print_line(format_args!("  (matches {attachment:?})")),
-        None => Ok(()),
+    if let Some(attachment) = attachment.filter(|_| !arguments.record.json) {
+        print_line(format_args!("  (matches {attachment:?})"))?;
     }
+    require_record(certificate, consortium)
 }
 
 /// Names the offender and the offense of evidence that the caller has verified.

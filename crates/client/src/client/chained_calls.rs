@@ -60,7 +60,9 @@ impl Client {
             chains.add_call(&scope, &record, caller)
         };
         submission.is_retry = entry.is_none();
-        submission.record = (submission.is_retry || !record.streams.is_empty())
+        submission.ignores_line_ends = scope.ignores_line_ends();
+        let has_updates = !record.streams.is_empty();
+        submission.record = (submission.is_retry || has_updates || submission.ignores_line_ends)
             .then(|| Box::new((record.clone(), self.0.reader.pool.identity.clone())));
         let mut submission = match update {
             Some(update) => self.spawn_update(record.clone(), submission, update, permit.clone()),

@@ -44,6 +44,8 @@ struct Entry {
     request_id: RequestId,
     /// The record, if it updates a stream.
     update: Option<Arc<Record>>,
+    /// Whether `update` equals a record with other line ends in its payload.
+    ignores_line_ends: bool,
     dependency: Dependency,
     /// Counts the changes of `dependency`.
     revision: u64,
@@ -116,6 +118,11 @@ impl Chain {
         Some(self.entries.get(&number)?.dependency)
     }
 
+    /// Returns the update of entry `number`, if the line ends of its payload are no part of its content.
+    pub fn find_text_update(&self, number: u64) -> Option<Arc<Record>> {
+        self.entries.get(&number).filter(|it| it.ignores_line_ends)?.update.clone()
+    }
+
     /// Returns the callers that await the pending request of which `record` is a retry. A changed update
     /// is no retry, because the records behind it must not pass its conflict.
     pub fn join_entry(&mut self, record: &Record) -> Option<&mut Vec<oneshot::Sender<Outcome>>> {
@@ -141,6 +148,7 @@ impl Chain {
         number: u64,
         record: &Record,
         after: Option<RequestId>,
+        ignores_line_ends: bool,
         caller: oneshot::Sender<Outcome>,
     ) {
         let request_id = record.request_id;
@@ -155,6 +163,7 @@ impl Chain {
         let entry = Entry {
             request_id,
             update,
+            ignores_line_ends,
             dependency,
             revision: 0,
             successor: None,

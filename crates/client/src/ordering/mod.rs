@@ -22,7 +22,7 @@ use self::chain::{Chain, SignedRequest};
 use self::refused_updates::RefusedUpdates;
 use self::updates::UpdateIndex;
 pub(crate) use self::updates::{LastUpdates, Predecessors, ResultSender, Scope};
-use crate::outcome::Outcome;
+use crate::outcome::{Outcome, compare_content};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SignedRecord};
 use crate::{Error, Record, Signer};
@@ -150,7 +150,7 @@ impl Chains {
         let (predecessors, validity) = state.updates.find_predecessors(record, scope, self);
         let key = match scope {
             Scope::Ordered => ChainKey::Client,
-            Scope::Row => ChainKey::Trade(record.trade_id.as_str().into()),
+            Scope::Row { .. } => ChainKey::Trade(record.trade_id.as_str().into()),
             Scope::Call(_) => (predecessors.iter_linkable_entries(record))
                 .find(|(key, number)| state.chains.get(key).is_some_and(|it| it.is_last(*number)))
                 .map_or(ChainKey::Streams(number), |(key, _)| key.clone()),
@@ -164,7 +164,7 @@ impl Chains {
             has_joined_chain: validity.is_ok()
                 && matches!(key, ChainKey::Streams(first) if first != number),
         });
-        let entry = self.add_entry(state, key, record, predecessors, caller);
+        let entry = self.add_entry(state, key, scope, record, predecessors, caller);
         AddedCall { entry, validity, update }
     }
 
@@ -172,6 +172,7 @@ impl Chains {
         self: &Arc<Self>,
         State { chains, refused_updates, last_number, .. }: &mut State,
         key: ChainKey,
+        scope: &Scope,
         record: &Record,
         predecessors: Predecessors,
         caller: oneshot::Sender<Outcome>,
@@ -202,7 +203,7 @@ impl Chains {
             predecessors: predecessors
                 .remove_implied(|(other, number)| *other == key && chain.contains_entry(*number)),
         };
-        chain.push_entry(number, record, after, caller);
+        chain.push_entry(number, record, after, scope.ignores_line_ends(), caller);
         let cancellation_error = match key {
             ChainKey::Streams(_) => Error::Signer("the call was cancelled".into()),
             _ => Error::PredecessorFailed,
@@ -356,7 +357,18 @@ impl EntryGuard {
     /// Returns `false` if the entry has another outcome, or a new request replaces this one.
     pub fn complete_entry(mut self, result: Result<CommitCertificate, Error>) -> bool {
         self.error_on_drop = None;
+        // The chain would fail the successors of a conflict.
+        let result = match result {
+            Err(Error::Conflict(certificate)) if let Some(record) = self.find_text_update() => {
+                compare_content(&record, &self.chains.reader.pool.identity, true, *certificate)
+            }
+            result => result,
+        };
         self.report_result(result)
+    }
+
+    fn find_text_update(&self) -> Option<Arc<Record>> {
+        self.chains.state.lock().chains.get(&self.key)?.find_text_update(self.number)
     }
 
     fn store_request(mut self, signed: SignedRequest) {

@@ -24,8 +24,8 @@ const MIN_PRUNING_LENGTH: usize = 1024;
 pub(crate) enum Scope {
     /// A call of an unordered client, with the updates of its batch if it has one.
     Call(Option<Arc<Mutex<LastUpdates>>>),
-    /// A row of a file.
-    Row,
+    /// A row of a file. The payload of one that `is_text` may be recorded with other line ends.
+    Row { is_text: bool },
     /// A call of an ordered client. Its chain implies all of its dependencies.
     Ordered,
 }
@@ -101,6 +101,12 @@ pub(crate) struct ResultSender {
     previous_call: Option<UpdateCall>,
     request_id: RequestId,
     entry: (ChainKey, u64),
+}
+
+impl Scope {
+    pub fn ignores_line_ends(&self) -> bool {
+        matches!(self, Self::Row { is_text: true })
+    }
 }
 
 impl UpdateCall {
@@ -213,7 +219,7 @@ impl UpdateIndex {
         chains: &Arc<Chains>,
     ) -> (Predecessors, Result<(), Error>) {
         match scope {
-            Scope::Row => (self.rows.find_predecessors(record), Ok(())),
+            Scope::Row { .. } => (self.rows.find_predecessors(record), Ok(())),
             Scope::Ordered => {
                 let has_base = |update: &StreamUpdate| {
                     let lowest_version = self.lowest_versions.get_value(&update.name);

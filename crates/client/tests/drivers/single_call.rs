@@ -46,7 +46,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "start_submission" => _ = client.start_submission(record).await?.await?,
         "submit_isolated" => _ = client.submit_isolated(record).await?,
         "start_batch" => _ = client.start_batch().start_submission(record).await?.await?,
-        "start_row_submission" => _ = client.start_row_submission(record, false).await?.await?,
+        "start_row_submission" => {
+            _ = client.start_row_submission(record, false, false).await?.await?
+        }
         "submit_signed" => assert_eq!(&client.submit_signed(request.clone()).await?.entry, entry),
         "clone_with_home" => _ = client.clone_with_home(None)?.submit(record).await?,
         "get_outcome" => {
@@ -119,6 +121,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "fetch_members" => client.fetch_members([entry]).await?,
         "attribute_certificate" => _ = client.attribute_certificate(certificate.clone()).await?,
         "search_request_id" => assert_eq!(client.search_request_id(request_ids[0]).await?.len(), 1),
+        "search_request_entries" => {
+            assert_eq!(client.search_request_entries(request_ids[0]).await?.len(), 1);
+        }
         "submit_or_cancel_governance" => {
             let action = GovernanceAction::SuspendValidator { member: "member-5".into() };
             let request = client.sign_governance(&GovernanceEntry::Propose(action)).await?;

@@ -147,7 +147,11 @@ impl FromStr for Writers {
         Ok(match text.trim() {
             text if text.eq_ignore_ascii_case("nobody") => Self::Nobody,
             text if text.eq_ignore_ascii_case("anyone") => Self::Anyone,
-            text => Self::from_names(text.split(',').map(str::trim)),
+            // Only a JSON array can hold a name with a comma.
+            text => match serde_json::from_str(text) {
+                Ok(names) => Self::Members(names),
+                Err(_) => Self::from_names(text.split(',').map(str::trim)),
+            },
         })
     }
 }

@@ -225,9 +225,7 @@ async fn search_request(
             console.wait_for_read(read.or_else(list_rejection)).await?
         }
         None => {
-            let records = console
-                .wait_for_read(client.search_request_id(request_id).or_else(list_rejection))
-                .await?;
+            let records = console.wait_for_read(client.search_request_entries(request_id)).await?;
             if records.is_empty() {
                 let message = "No client's record has this id. For a governance or system entry, \
                                add its signer's key after the id.";

@@ -411,7 +411,7 @@ async fn the_waiting_rows_of_one_trade_delay_no_other_trade() {
     let (key, first_row) = (cluster.fixture.client_keys[0].clone(), build_row("A"));
     let signer = Arc::new(BlockingSigner { key, blocked_id: first_row.request_id });
     let client = Client::new(cluster.consortium.clone(), signer, build_config()).unwrap();
-    let start_row = |record| client.start_row_submission(record, false);
+    let start_row = |record| client.start_row_submission(record, false, false);
     let mut blocked_call = Box::pin(start_row(first_row));
     assert!(futures::poll!(&mut blocked_call).is_pending());
     let _submissions =

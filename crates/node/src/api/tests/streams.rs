@@ -198,7 +198,7 @@ async fn the_successor_of_a_conflict_or_of_a_rejected_row_is_never_recorded() {
         let row =
             Record { trade_id: format!("LC-{version}"), ..build_record(&[("title", version)]) };
         let outcome =
-            wait_for(wait_for(client.start_row_submission(row, false)).await.unwrap()).await;
+            wait_for(wait_for(client.start_row_submission(row, false, false)).await.unwrap()).await;
         assert_eq!(matches!(outcome.unwrap_err(), Error::PredecessorFailed), version > 0);
     }
     assert_eq!(wait_for(client.get_stream("title")).await.unwrap().version, 1);
@@ -250,7 +250,7 @@ async fn a_row_does_not_pass_one_whose_id_is_recorded_with_other_content() {
         (build_record(&[("title", 1)]), false),
     ];
     for (row, is_recorded) in rows {
-        wait_for(wait_for(client.start_row_submission(row, is_recorded)).await.unwrap())
+        wait_for(wait_for(client.start_row_submission(row, is_recorded, false)).await.unwrap())
             .await
             .unwrap_err();
     }
@@ -269,7 +269,7 @@ async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
     let ordered = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let row_client = cluster.create_client(0);
     let submit_row =
-        async |row: &Record| row_client.start_row_submission(row.clone(), true).await?.await;
+        async |row: &Record| row_client.start_row_submission(row.clone(), true, false).await?.await;
     for outcomes in [
         submit_batch(&client, &records[1..]).await,
         submit_batch(&cluster.create_client(4), &records[1..]).await,

@@ -11,8 +11,10 @@ use anyhow::{Result, ensure};
 use kiravale_client::record_file::{
     Import, ImportId, MISSING_ID_MESSAGE, RecordReader, Row, RowError,
 };
-use kiravale_types::stream::StreamUpdate;
+use kiravale_types::stream::{StreamError, StreamUpdate};
 use kiravale_types::{Committee, RequestId};
+
+use crate::commands::connection::Connection;
 
 const MAX_REPORTED_ERROR_COUNT: usize = 20;
 const MISSING_ID_ADVICE: &str = "give every row one, or pass --import-id NAME with a name that only \
@@ -40,10 +42,13 @@ pub struct CheckedFile {
     pub payload_bytes: u64,
     pub max_payload_bytes: usize,
     pub has_streams: bool,
+    pub has_after: bool,
     /// Those of all rows.
     pub recipients: BTreeSet<String>,
     pub rows: Vec<RowId>,
     pub import: Option<Import>,
+    /// Whether a bad row names an owner or a writer that is no known member.
+    has_unknown_member: bool,
     hasher: RandomState,
 }
 
@@ -85,19 +90,42 @@ pub fn read_rows(input: &Input) -> Result<impl Iterator<Item = Result<Row, RowEr
 }
 
 /// Fails unless there are rows, and all are valid.
-pub fn check_rows(file: &Input, committee: &Committee, is_encrypted: bool) -> Result<CheckedFile> {
+pub async fn check_file(
+    file: &Input,
+    connection: &Connection,
+    is_encrypted: bool,
+) -> Result<CheckedFile> {
+    let check_rows =
+        || check_rows(file, &connection.get_consortium().get_committee(), is_encrypted);
+    let (mut checked, mut errors) = check_rows()?;
+    if checked.has_unknown_member {
+        // The stored validator sets may lack the member.
+        connection.limit_wait(connection.client.get_latest_head()).await??;
+        (checked, errors) = check_rows()?;
+    }
+    errors.into_result()?;
+    ensure!(!checked.rows.is_empty(), "the file has no rows");
+    Ok(checked)
+}
+
+fn check_rows(
+    file: &Input,
+    committee: &Committee,
+    is_encrypted: bool,
+) -> Result<(CheckedFile, RowErrors)> {
     let import = file.import_id.clone().map(Import::new);
     let mut checked = CheckedFile { import, ..CheckedFile::default() };
     let mut errors = RowErrors::default();
     for row in read_rows(file)? {
         let row = row.and_then(|row| check_encryption(row, is_encrypted));
-        match row.and_then(|row| check_streams(row, committee)) {
+        match row.and_then(|row| checked.check_streams(row, committee)) {
             Ok(row) => {
                 let row_hash = checked.hash_row(&row);
                 checked.import.iter_mut().for_each(|import| import.add_row(&row));
                 let Row { line_number, record, has_derived_id, .. } = row;
                 checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
                 checked.has_streams |= !record.streams.is_empty();
+                checked.has_after |= record.after.is_some();
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.recipients.extend(record.recipients.into_iter().flatten());
                 checked.rows.push(RowId {
@@ -110,9 +138,7 @@ pub fn check_rows(file: &Input, committee: &Committee, is_encrypted: bool) -> Re
             Err(error) => errors.push_error(&error),
         }
     }
-    errors.into_result()?;
-    ensure!(!checked.rows.is_empty(), "the file has no rows");
-    Ok(checked)
+    Ok((checked, errors))
 }
 
 /// All rows are encrypted or none, so that a blank cell publishes no payload.
@@ -127,14 +153,16 @@ fn check_encryption(row: Row, is_encrypted: bool) -> Result<Row, RowError> {
     Err(RowError { line_number: row.line_number, message: message.into() })
 }
 
-fn check_streams(row: Row, committee: &Committee) -> Result<Row, RowError> {
-    match StreamUpdate::check_all(&row.record.streams, committee) {
-        Ok(()) => Ok(row),
-        Err(error) => Err(RowError { line_number: row.line_number, message: error.to_string() }),
-    }
-}
-
 impl CheckedFile {
+    fn check_streams(&mut self, row: Row, committee: &Committee) -> Result<Row, RowError> {
+        let Err(error) = StreamUpdate::check_all(&row.record.streams, committee) else {
+            return Ok(row);
+        };
+        self.has_unknown_member |=
+            matches!(error, StreamError::Owner(_) | StreamError::UnknownWriter(_));
+        Err(RowError { line_number: row.line_number, message: error.to_string() })
+    }
+
     /// Returns a hash of all that is submitted for `row`, by which a later pass detects a change.
     pub fn hash_row(&self, Row { record, .. }: &Row) -> u64 {
         self.hasher.hash_one((

@@ -17,14 +17,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{ImportId, Row, RowError};
-use kiravale_client::{Client, Error, Record, StreamUpdate};
-use kiravale_types::row_content::normalize_line_ends;
-use kiravale_types::{CommitCertificate, Position, Request, RequestId, ValidatorIndex};
+use kiravale_client::{Client, Error, Record};
+use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
-use self::input::{CheckedFile, Input, RowErrors, check_rows, open_seekable_file, read_rows};
+use self::input::{CheckedFile, Input, RowErrors, check_file, open_seekable_file, read_rows};
 use self::row_states::RowStates;
 use self::scheduler::{Assignment, Scheduler};
 use self::signer::RunSigner;
@@ -69,6 +68,9 @@ struct RowResult {
     rejection: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     rejection_position: Option<Position>,
+    /// That of the entry with the row's id and other content.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    conflict_position: Option<Position>,
 }
 
 struct RowJob {
@@ -76,7 +78,7 @@ struct RowJob {
     record: Record,
     is_recorded: bool,
     /// Whether a record with other line ends is the same row, and so no conflict.
-    ignores_line_ends: bool,
+    is_text: bool,
     assignment: Assignment,
 }
 
@@ -95,11 +97,16 @@ pub async fn submit_file(
     let file = open_seekable_file(path, import_id, recipients)
         .with_context(|| format!("cannot read {path:?}"))?;
     let is_encrypted = !connection.config.encryption_keys.is_empty();
-    let checked = check_rows(&file, &connection.get_consortium().get_committee(), is_encrypted)
+    let checked = check_file(&file, connection, is_encrypted)
+        .await
         .with_context(|| format!("{path:?} was not submitted"))?;
     let row_count = checked.rows.len() as u64;
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
+    if checked.has_after {
+        // A row must not expire while the command waits for its `after`.
+        config.request_lifetime = config.request_lifetime.saturating_add(connection.timeout);
+    }
     let signer = Arc::new(RunSigner::new(&connection.key));
     let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
     if is_encrypted {
@@ -109,41 +116,38 @@ pub async fn submit_file(
     let states = RowStates::open_import(connection, &client, &signer, &checked).await?;
     let (rejected_count, mut rejections) = (checked.has_streams.then_some(0), RowErrors::default());
     let mut summary = Summary { row_count, rejected_count, ..Summary::default() };
-    let (mut errors, mut certified_count) = (RowErrors::default(), 0u64);
-    let result = submit_rows(&file, connection, &client, &signer, &checked, &states, |outcome| {
-        match outcome {
-            Ok(result) => {
-                if let Some(message) = result.rejection.clone() {
-                    *summary.rejected_count.get_or_insert(0) += 1;
-                    rejections.push_error(&RowError { line_number: result.line, message });
-                } else {
-                    certified_count += 1;
-                    summary.new_count += u64::from(result.is_new);
-                    summary.existing_count += u64::from(!result.is_new);
-                }
-                if let Some(results) = &mut results {
-                    serde_json::to_writer(&mut *results, &result)?;
-                    results.write_all(b"\n")?;
-                }
-            }
-            Err(error) => errors.push_error(&error),
+    let (mut has_conflict, mut certified_count) = (false, 0u64);
+    let result = submit_rows(&file, connection, &client, &signer, &checked, &states, |result| {
+        has_conflict |= result.conflict_position.is_some();
+        if let Some(message) = result.rejection.clone() {
+            *summary.rejected_count.get_or_insert(0) += 1;
+            rejections.push_error(&RowError { line_number: result.line, message });
+        } else {
+            certified_count += 1;
+            summary.new_count += u64::from(result.is_new);
+            summary.existing_count += u64::from(!result.is_new);
+        }
+        if let Some(results) = &mut results {
+            serde_json::to_writer(&mut *results, &result)?;
+            results.write_all(b"\n")?;
         }
         Ok(())
     });
     let mut signals = StopSignals::install()?;
     let result = tokio::select! {
-        result = result => result.and_then(|()| errors.into_result()),
+        result = result => result,
         name = signals.receive_signal() => Err(anyhow!("interrupted by {name}")),
     };
     drop(signals);
-    result.with_context(|| {
-        format!(
-            "{certified_count} of {row_count} rows are certified; repeating the command records no \
-             row twice"
-        )
-    })?;
+    let progress = format!(
+        "{certified_count} of {row_count} rows are certified; repeating the command records no row twice"
+    );
+    result.with_context(|| progress.clone())?;
     if let Some(results) = results {
         results.into_inner().map_err(io::IntoInnerError::into_error)?.finish()?;
+    }
+    if has_conflict {
+        return rejections.into_result().context(progress);
     }
     if is_json {
         print_json(&summary)?;
@@ -156,7 +160,7 @@ pub async fn submit_file(
     rejections.into_result().context(StreamRejected)
 }
 
-/// Passes each row's result, or its conflict, to `handle_outcome`. Any other failure ends the run.
+/// Passes each row's result to `handle_outcome`. A failure that is not final ends the run.
 async fn submit_rows(
     file: &Input,
     connection: &Connection,
@@ -164,14 +168,14 @@ async fn submit_rows(
     signer: &RunSigner,
     checked: &CheckedFile,
     states: &RowStates,
-    mut handle_outcome: impl FnMut(Result<RowResult, RowError>) -> Result<()>,
+    mut handle_outcome: impl FnMut(RowResult) -> Result<()>,
 ) -> Result<()> {
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
     let mut row_senders = Vec::new();
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
         let client = client.clone_with_home(home)?;
-        tokio::spawn(run_client(client, rows, outcome_sender.clone(), checked.has_streams));
+        tokio::spawn(run_client(client, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
     let window_bytes = row_senders.len().min(2)
@@ -197,7 +201,7 @@ async fn submit_rows(
                 index,
                 record,
                 is_recorded: states.is_recorded[index],
-                ignores_line_ends: is_text,
+                is_text,
                 assignment,
             });
         }
@@ -214,30 +218,35 @@ async fn submit_rows(
             is_new: false,
             rejection: None,
             rejection_position: None,
+            conflict_position: None,
         };
         handle_outcome(match outcome {
-            Ok(CommitCertificate { entry, .. }) => Ok(RowResult {
+            Ok(CommitCertificate { entry, .. }) => RowResult {
                 request_id: entry.request.get_key().request_id,
                 position: Some(entry.position),
                 is_new: signer.take_signature(&entry.request.get_signature()),
                 ..unrecorded
-            }),
-            Err(Error::StreamRejected(certificate)) => Ok(RowResult {
+            },
+            Err(Error::StreamRejected(certificate)) => RowResult {
                 rejection: describe_rejection(
                     &certificate.entry,
                     &client.get_consortium().get_committee(),
                 ),
                 rejection_position: Some(certificate.entry.position),
                 ..unrecorded
-            }),
+            },
             // Any other cause than a rejection or a conflict ends the run with its own outcome.
-            Err(Error::PredecessorFailed) if checked.has_streams => Ok(RowResult {
-                rejection: Some("an earlier row of its trade or stream is not recorded".into()),
+            Err(Error::PredecessorFailed) => RowResult {
+                rejection: Some(
+                    "an earlier row of its trade or stream is not recorded, or its `after` is rejected".into(),
+                ),
                 ..unrecorded
-            }),
-            Err(error @ Error::Conflict(_)) => {
-                Err(RowError { line_number, message: error.to_string() })
-            }
+            },
+            Err(ref error @ Error::Conflict(ref certificate)) => RowResult {
+                rejection: Some(error.to_string()),
+                conflict_position: Some(certificate.entry.position),
+                ..unrecorded
+            },
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
         scheduler.complete_row(assignment);
@@ -261,75 +270,40 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
     homes.into_iter().cycle().take(client_count).map(Some).collect()
 }
 
-/// It ends at the first failure other than a conflict or a rejection, so that no later row of that trade commits.
+/// It ends at the first failure that is no row's result, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
     mut rows: mpsc::UnboundedReceiver<RowJob>,
     outcomes: mpsc::UnboundedSender<Outcome>,
-    has_streams: bool,
 ) {
     let mut submissions = FuturesUnordered::new();
     loop {
         let outcome: Outcome = tokio::select! {
-                    biased;
-                    Some(outcome) = submissions.next() => outcome,
-                    Some(job) = rows.recv() => {
-                        let RowJob { index, record, is_recorded, ignores_line_ends, assignment } = job;
-                        let text_record = ignores_line_ends.then(|| record.clone());
-        match client.start_row_submission(record, is_recorded).await {
-                            Ok(submission) => {
-                                let submission = submission.map(|it| ignore_line_ends(it, text_record, &client));
-                                submissions.push(submission.map(move |it| (index, assignment, it)));
-                                continue;
-                            }
-                            Err(error) => {
-                                // An earlier row's outcome may name the cause.
-                                while let Some(Some(it)) = unconstrained(submissions.next()).now_or_never() {
-                                    let _ = outcomes.send(it);
-                                }
-                                (index, assignment, Err(error))
-                            }
-                        }
+            biased;
+            Some(outcome) = submissions.next() => outcome,
+            Some(RowJob { index, record, is_recorded, is_text, assignment }) = rows.recv() => {
+                match client.start_row_submission(record, is_recorded, is_text).await {
+                    Ok(submission) => {
+                        submissions.push(submission.map(move |it| (index, assignment, it)));
+                        continue;
                     }
-                    else => return,
-                };
-        let is_final = match outcome.2 {
-            Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_)) => true,
-            Err(Error::PredecessorFailed) => has_streams,
-            Err(_) => false,
+                    Err(error) => {
+                        // An earlier row's outcome may name the cause.
+                        while let Some(Some(it)) = unconstrained(submissions.next()).now_or_never() {
+                            let _ = outcomes.send(it);
+                        }
+                        (index, assignment, Err(error))
+                    }
+                }
+            }
+            else => return,
         };
+        let is_final = matches!(
+            outcome.2,
+            Ok(_) | Err(Error::Conflict(_) | Error::StreamRejected(_) | Error::PredecessorFailed)
+        );
         if outcomes.send(outcome).is_err() || !is_final {
             return;
         }
-    }
-}
-
-/// Turns a conflict into a certificate if it differs from `record` only in its line ends.
-fn ignore_line_ends(
-    outcome: Result<CommitCertificate, Error>,
-    record: Option<Record>,
-    client: &Client,
-) -> Result<CommitCertificate, Error> {
-    let is_same_row = |request: &Request, record: &Record| {
-        (request.get_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
-            && StreamUpdate::resolve_all(
-                &record.streams,
-                &client.get_consortium().get_committee(),
-                &request.get_key(),
-            )
-            .is_ok_and(|updates| request.iter_updates().eq(updates))
-            && (client.get_consortium().decrypt_payload(request, client.get_encryption_keys()))
-                .is_ok_and(|payload| {
-                    normalize_line_ends(&payload) == normalize_line_ends(&record.payload)
-                        && client.has_same_payload(&Record { payload, ..record.clone() }, request)
-                })
-    };
-    match (outcome, record) {
-        (Err(Error::Conflict(certificate)), Some(record))
-            if is_same_row(&certificate.entry.request, &record) =>
-        {
-            Ok(*certificate)
-        }
-        (outcome, _) => outcome,
     }
 }

@@ -5,6 +5,7 @@ use std::collections::hash_map::Entry;
 use std::time::Instant;
 
 use kiravale_client::Record;
+use kiravale_types::RequestId;
 
 use super::window::Window;
 
@@ -19,17 +20,21 @@ const MIN_DOCUMENT_BYTES: usize = 16 << 10;
 
 /// A trade stays with one client while it has a row in flight. Once all of its rows are recorded,
 /// the next one follows them through any client, and goes to that with the fewest bytes in flight.
+/// If its `after` is in flight, it goes to the client of that row, so that it cannot overtake it.
 pub struct Scheduler {
     window: Window,
     /// The bytes in flight, by client index.
     client_bytes: Vec<usize>,
     /// Only those with a row in flight.
     trades: HashMap<String, TradeState>,
+    /// The client index of each row in flight.
+    client_indexes: HashMap<RequestId, usize>,
 }
 
 /// A row in flight.
 pub struct Assignment {
     pub client_index: usize,
+    request_id: RequestId,
     trade_id: String,
     byte_count: usize,
     /// The bytes that were in flight at `assigned_at`.
@@ -45,7 +50,8 @@ struct TradeState {
 impl Scheduler {
     pub fn new(client_count: usize, max_window_bytes: usize) -> Self {
         let window = Window::new(MIN_WINDOW_BYTES, max_window_bytes);
-        Self { window, client_bytes: vec![0; client_count], trades: HashMap::new() }
+        let client_bytes = vec![0; client_count];
+        Self { window, client_bytes, trades: HashMap::new(), client_indexes: HashMap::new() }
     }
 
     /// Returns whether the bytes in flight are below the limit.
@@ -63,15 +69,18 @@ impl Scheduler {
             let is_consecutive = record.payload.len() >= MIN_DOCUMENT_BYTES
                 && self.window.get_limit_bytes() < SLOW_LINK_WINDOW_BYTES;
             let unit_bytes = if is_consecutive { SLOW_LINK_WINDOW_BYTES / 2 } else { 1 };
-            let client_index = indexes.min_by_key(|&index| self.client_bytes[index] / unit_bytes);
+            let client_index = (record.after.and_then(|id| self.client_indexes.get(&id).copied()))
+                .or_else(|| indexes.min_by_key(|&index| self.client_bytes[index] / unit_bytes));
             TradeState { client_index: client_index.expect("there is a client"), row_count: 0 }
         });
         trade.row_count += 1;
+        self.client_indexes.insert(record.request_id, trade.client_index);
         let byte_count = record.payload.len() + REQUEST_OVERHEAD_BYTES;
         let earlier_bytes = self.client_bytes.iter().sum();
         self.client_bytes[trade.client_index] += byte_count;
         Assignment {
             client_index: trade.client_index,
+            request_id: record.request_id,
             trade_id: record.trade_id.clone(),
             byte_count,
             earlier_bytes,
@@ -84,6 +93,7 @@ impl Scheduler {
         let Assignment { byte_count, earlier_bytes, assigned_at, .. } = assignment;
         self.window.record_response(earlier_bytes, byte_count, assigned_at.elapsed());
         self.client_bytes[assignment.client_index] -= byte_count;
+        self.client_indexes.remove(&assignment.request_id);
         if let Entry::Occupied(mut trade) = self.trades.entry(assignment.trade_id) {
             trade.get_mut().row_count -= 1;
             if trade.get().row_count == 0 {
@@ -117,6 +127,15 @@ mod tests {
             byte_count += scheduler.assign_row(&record).byte_count;
         }
         assert!(byte_count <= 30 * 250_000, "the uploads outlast the default timeout");
+    }
+
+    #[test]
+    fn a_row_goes_to_the_client_that_has_its_after_in_flight() {
+        let mut scheduler = Scheduler::new(2, MIN_WINDOW_BYTES);
+        let first = assign_trade(&mut scheduler, "A");
+        let record = Record::new(EntryKind::PaymentRelease, "B", "");
+        let second = scheduler.assign_row(&Record { after: Some(first.request_id), ..record });
+        assert_eq!(second.client_index, first.client_index);
     }
 
     #[test]
