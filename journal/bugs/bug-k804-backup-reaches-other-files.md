@@ -30,3 +30,7 @@ A test for `..` misses absolute paths and links. `DirectoryKind::has_file_name` 
 
 **Limit.** Reads still go by path, because the checks must see what a restart would. A link that appears during a run can thus expose only a file
 that has the name of a ledger file.
+
+**A regression of the fix.** `restore` refused a linked `ledger/` or `ledger/segments`, and a file in place of `ledger/index`, which 0.4.0 restored. A model-made test found it.
+A restore only reads and verifies certified blocks, so now only `backup` refuses those
+(`backup_refuses_a_linked_directory_and_restore_only_reads_it`, `restore_ignores_a_file_that_replaces_the_index_directory`).

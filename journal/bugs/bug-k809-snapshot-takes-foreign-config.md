@@ -14,3 +14,7 @@ storage secret of the given key. A linked `config.toml` or `genesis.json` counts
 **Cost.** Such a snapshot from before a key rotation gives the default configuration, with a notice.
 
 **Rejected.** Treating the owner as unknown prints a notice, but still installs the other member's listen addresses.
+
+**A second trigger.** A model-made test ran `backup` on such a snapshot, which stored the host's own key as the owner. With a linked key, `backup` now stores
+an empty `owner-public-key` unless the ledger has that key's secret, and `restore` then takes the defaults. The same test covers it.
+A backup with a linked key of a ledger that 0.3.0 or earlier last opened gives the defaults too, with a notice.

@@ -89,7 +89,7 @@ fn indexes_of_a_backup_never_have_the_public_key() -> Result<()> {
 }
 
 #[test]
-fn backup_and_restore_refuse_a_linked_directory_of_a_backup() -> Result<()> {
+fn backup_refuses_a_linked_directory_and_restore_only_reads_it() -> Result<()> {
     for name in ["ledger", "ledger/segments", "ledger/index", "ledger/discarded"] {
         let workspace = create_workspace();
         let (path, target) = (workspace.get_path("backup").join(name), workspace.get_path("other"));
@@ -97,12 +97,28 @@ fn backup_and_restore_refuse_a_linked_directory_of_a_backup() -> Result<()> {
         fs::rename(&path, &target)?;
         symlink(&target, &path)?;
         let files = read_files(&target);
-        for command in [BACKUP, "restore --backup backup --data-directory cluster/validator-2"] {
-            assert_contains(&workspace.run_failing_command(command), "is a symbolic link");
-            assert!(read_files(&target) == files, "{name}");
-        }
+        assert_contains(&workspace.run_failing_command(BACKUP), "is a symbolic link");
+        assert_backup_restores(&workspace);
+        assert!(read_files(&target) == files, "{name}");
     }
     Ok(())
+}
+
+#[test]
+fn restore_ignores_a_file_that_replaces_the_index_directory() {
+    let workspace = create_workspace();
+    _ = fs::remove_dir_all(workspace.get_path("backup/ledger/index"));
+    workspace.write_file("backup/ledger/index", "no directory");
+    assert_backup_restores(&workspace);
+}
+
+fn assert_backup_restores(workspace: &Workspace) {
+    workspace.run_command("restore --backup backup --data-directory cluster/validator-2");
+    let read_timeline = |path| {
+        workspace
+            .run_command(&format!("timeline LC-1 --genesis cluster/genesis.json --from {path}"))
+    };
+    assert_eq!(read_timeline("cluster/validator-2"), read_timeline("backup"));
 }
 
 #[test]
@@ -143,13 +159,19 @@ fn restore_follows_no_link_of_a_snapshot_to_its_owner() -> Result<()> {
     )?;
     for (link_index, key_index) in [(2, 2), (2, 3), (3, 2), (3, 3)] {
         symlink(workspace.get_path(&format!("{link_index}.key")), workspace.get_path(KEY_PATH))?;
-        let name = format!("new-{link_index}-{key_index}");
-        let output = workspace.run_command(&format!(
-            "restore --backup cluster/validator-3 --data-directory {name} --key {key_index}.key"
-        ));
-        let config = workspace.read_file(&format!("{name}/config.toml"));
-        assert_eq!(config.contains("uplink_mbit_s = 123"), key_index == 3, "{name}");
-        assert_eq!(output.contains("default settings"), key_index != 3, "{output}");
+        workspace.run_command(BACKUP);
+        // Only the key behind the link can show `backup` whose snapshot it reads.
+        for (source, is_own) in
+            [("cluster/validator-3", key_index == 3), ("backup", (link_index, key_index) == (3, 3))]
+        {
+            let name = format!("{source}-{link_index}-{key_index}");
+            let output = workspace.run_command(&format!(
+                "restore --backup {source} --data-directory {name} --key {key_index}.key"
+            ));
+            let config = workspace.read_file(&format!("{name}/config.toml"));
+            assert_eq!(config.contains("uplink_mbit_s = 123"), is_own, "{name}");
+            assert_eq!(output.contains("default settings"), !is_own, "{output}");
+        }
         fs::remove_file(workspace.get_path(KEY_PATH))?;
     }
     Ok(())

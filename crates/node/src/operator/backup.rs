@@ -37,7 +37,8 @@ use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
 /// Holds [`hash_file_metadata`] as of the end of the last complete run.
 const VERIFIED_FILE: &str = "backup-verified";
-/// Holds the public key of the validator whose configuration the backup has.
+/// Holds the public key of the validator whose configuration the backup has. It is empty if the key
+/// link of the source led to a key that is not the source's.
 const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
 
@@ -147,7 +148,11 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     )?;
     // The user who makes the backup may have no access to the key.
     if let Some(owner) = find_owner(data_path) {
-        disk.replace_file(&backup_path.join(OWNER_FILE), format!("{owner}\n").as_bytes())
+        let is_owner = !is_irregular_file(&data_path.join(DataDirectory::KEY_FILE))
+            || (DataDirectory::read_unlocked(data_path).and_then(|it| it.read_storage_keys()))
+                .is_ok_and(|secrets| has_ledger_of_secrets(data_path, &secrets));
+        let content = if is_owner { format!("{owner}\n") } else { String::new() };
+        disk.replace_file(&backup_path.join(OWNER_FILE), content.as_bytes())
             .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
     }
     let succession = load_key_succession(data_path);
@@ -387,6 +392,10 @@ fn find_owner(path: &Path) -> Option<PublicKey> {
 fn is_snapshot_of_key(path: &Path, committee: &Committee, key: &SecretKey) -> bool {
     let keys = WrappingKeys { current: key, retired: None };
     let secrets = SecretFile::new(path).read_secrets(committee, keys).unwrap_or_default();
+    has_ledger_of_secrets(path, &secrets)
+}
+
+fn has_ledger_of_secrets(path: &Path, secrets: &[StorageKey]) -> bool {
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     secrets.iter().any(|secret| is_ledger_of_key(&ledger_path, secret).unwrap_or(false))
 }
@@ -413,7 +422,8 @@ fn select_config(
     // The key link of a snapshot leads to the key of this host, whoever has made the snapshot.
     let is_own_backup = match is_irregular_file(&backup_path.join(DataDirectory::KEY_FILE)) {
         true => Some(is_snapshot_of_key(backup_path, committee, secret_key)),
-        false => find_owner(backup_path).map(is_own),
+        false => (find_owner(backup_path).map(is_own))
+            .or(has_regular_file(&backup_path.join(OWNER_FILE))?.then_some(false)),
     };
     let source = match (has_regular_file(&config_path)?, is_own_backup) {
         (true, Some(true)) => ConfigSource::OwnBackup,
@@ -437,9 +447,6 @@ fn has_regular_file(path: &Path) -> Result<bool> {
 }
 
 fn find_source_ledger(path: &Path) -> Result<PathBuf> {
-    if path.join(BACKUP_VERSION_FILE).exists() {
-        bind_backup_directory(path)?;
-    }
     check_operator_files(path)?;
     let candidates = [path.join(DataDirectory::LEDGER_DIRECTORY), path.to_owned()];
     let ledger_path = candidates.into_iter().find(|path| path.join(SEGMENT_DIRECTORY).is_dir());
