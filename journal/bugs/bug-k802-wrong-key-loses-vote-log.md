@@ -22,3 +22,14 @@ directory whose `ledger/` and `vote-log/` are both another validator's, need the
 
 **A failed first attempt.** A running process took any pair of key files for a rotation. A second model-made test wrote the files of an earlier rotation again, and a recovery then wrapped
 the secret by a retired key. Another key is now accepted only as the successor of the loaded one (`key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process`).
+
+**Three more triggers,** which model-made tests found.
+
+- Another validator's key passed beside a vote log of 0.1.0, and replaced it. The log's signer now decides. So a directory that holds another validator's
+  log of 0.1.0 is refused too, until that log is moved away (`released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes`).
+- Without a vote log, any key rebuilt the indexes. A key outside the set is now refused if the ledger names another
+  (`start_with_a_wrong_key_and_no_vote_log_changes_no_file`). Another validator's key still passes there, and rebuilds them: the files equal those of an owner that
+  has lost its log and its secret, which must rejoin.
+- Any key in `validator.key` counted as retired if `next-validator.key` held the current one. Swapped files thus deleted the new key, and an editor's key got its own vote log
+  authenticated. The retired key must now be an earlier key of the same member (`start_with_swapped_key_files_changes_no_file`).
+  A candidate that is admitted with another key than that of its `init` must provide it as `validator.key`.

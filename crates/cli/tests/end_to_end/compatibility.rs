@@ -233,6 +233,14 @@ fn released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes() 
 
     fs::remove_dir_all(get_log_path(1))?;
     fs::rename(get_log_path(2), get_log_path(1))?;
+    // A start with the key of another validator finds the same files.
+    let files = crate::backup::read_files(&get_log_path(1));
+    let mut process = workspace.start_command("run --data-directory cluster/validator-1");
+    process.wait_for_output("belong to another key");
+    crate::support::wait_until("the start ends", || process.get_exit_status().is_some());
+    assert!(crate::backup::read_files(&get_log_path(1)) == files);
+    assert!(!workspace.get_path("cluster/validator-1/vote-log-version").exists());
+    fs::remove_dir_all(get_log_path(1))?;
     assert!(reports_lost_log(&workspace, VALIDATORS[1]));
 
     extract_fixture(&workspace, FIRST_RELEASE, &["cluster/validator-2/vote-log"]);

@@ -130,6 +130,11 @@ pub fn is_ledger_of_key(directory: &Path, key: &StorageKey) -> io::Result<bool> 
     Ok(read_version(directory)? == Some(VERSION) && !has_outdated_indexes(directory, key)?)
 }
 
+/// Returns whether this release has last opened the ledger in `directory` with another key than `key`.
+pub fn is_ledger_of_other_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
+    Ok(read_version(directory)? == Some(VERSION) && has_outdated_indexes(directory, key)?)
+}
+
 fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
     key.derive_key("kiravale/storage-key-id/v2", &()).compute_mac(0, &[])
 }

@@ -57,7 +57,7 @@ pub use failure::PlannedReopening;
 pub use growth::DailyGrowth;
 pub use layout::{
     DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, check_format, has_first_format,
-    is_ledger_of_key,
+    is_ledger_of_key, is_ledger_of_other_key,
 };
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};

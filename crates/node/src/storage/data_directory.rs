@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use crate::NodeConfig;
 use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
+use crate::storage::key_check::check_retired_key;
 use crate::storage::key_replacement::move_next_key;
 use crate::storage::log_recovery::{UPGRADE_FILE, create_log, may_be_substitute, replace_log_key};
 use crate::storage::state_replacement::complete_replacement;
@@ -315,6 +316,9 @@ impl DataDirectory {
                 secret: key,
             });
         };
+        let log_set = self.load_log_committee();
+        let newest_set = std::cmp::max_by_key(committee, &log_set, |set| set.get_number());
+        check_retired_key(newest_set, key.get_public_key(), next_key.get_public_key())?;
         // The storage secret is about to depend on the next key. `move_next_key` reports a lasting failure.
         _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
         let keys = WrappingKeys { current: &next_key, retired: Some(&key) };

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,13 +11,14 @@ use kiravale_ledger::{Disk, read_from_device};
 use kiravale_proto::KeySuccession;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{Digest, PublicKey, SecretKey};
+use kiravale_types::{Committee, Digest, PublicKey, SecretKey};
 use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::DataDirectory;
 use crate::storage::data_directory::read_next_key;
+use crate::storage::key_check::check_retired_key;
 use crate::storage::volumes::is_volatile;
 
 const SUCCESSION_FILE: &str = "key-succession";
@@ -59,14 +61,14 @@ pub(crate) fn move_next_key(
 /// rotation needs that file's name.
 pub(crate) async fn retry_key_move(
     data_directory: PathBuf,
-    ledger_id: Digest,
+    committee: Arc<Committee>,
     live_key: PublicKey,
 ) {
     let mut delay = MIN_RETRY_DELAY;
     loop {
         sleep(delay).await;
-        let path = data_directory.clone();
-        if let Ok(Ok(())) = spawn_blocking(move || move_live_key(&path, &ledger_id, live_key)).await
+        let (path, committee) = (data_directory.clone(), committee.clone());
+        if let Ok(Ok(())) = spawn_blocking(move || move_live_key(&path, &committee, live_key)).await
         {
             return;
         }
@@ -74,13 +76,14 @@ pub(crate) async fn retry_key_move(
     }
 }
 
-fn move_live_key(data_directory: &Path, ledger_id: &Digest, live_key: PublicKey) -> Result<()> {
+fn move_live_key(data_directory: &Path, committee: &Committee, live_key: PublicKey) -> Result<()> {
     if read_next_key(data_directory)?.is_none_or(|key| key.get_public_key() != live_key) {
         return Ok(());
     }
     let old_key = read_key_file(&data_directory.join(DataDirectory::KEY_FILE))?;
     if old_key.get_public_key() != live_key {
-        move_next_key(data_directory, ledger_id, &old_key, live_key)?;
+        check_retired_key(committee, old_key.get_public_key(), live_key)?;
+        move_next_key(data_directory, committee.get_ledger_id(), &old_key, live_key)?;
         File::open(data_directory)?.sync_all()?;
     }
     Ok(())

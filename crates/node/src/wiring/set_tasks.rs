@@ -91,7 +91,7 @@ impl SetTasks {
             storage_key.clone(),
             client.clone(),
         ));
-        tasks.spawn(retry_key_move(path.clone(), *committee.get_ledger_id(), public_key));
+        tasks.spawn(retry_key_move(path.clone(), committee.clone(), public_key));
         let submitter =
             GovernanceSubmitter { client: client.clone(), key: key.clone(), api: api.clone() };
         tasks.spawn(submit_matches(

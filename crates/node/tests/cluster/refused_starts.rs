@@ -188,3 +188,28 @@ fn owner_rejoins_after_the_loss_of_its_secret_file() {
     cluster.wait_until_voting();
     assert!(path.join("storage-secret.damaged").exists());
 }
+
+#[test]
+fn start_with_a_wrong_key_and_no_vote_log_changes_no_file() {
+    let mut cluster = start_cluster_without_subject();
+    let log_path = cluster.get_path(SUBJECT).join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let saved_path = cluster.get_path(SUBJECT).with_file_name("saved-log");
+    fs::rename(&log_path, &saved_path).unwrap();
+    run_cases(&mut cluster, vec![build_key_case(&SecretKey::generate())]);
+    fs::rename(saved_path, log_path).unwrap();
+    assert_subject_votes_with_its_log(cluster);
+}
+
+/// The other key is a new one of the operator, or an editor's, whose MACs a rotation would trust.
+#[test]
+fn start_with_swapped_key_files_changes_no_file() {
+    let mut cluster = start_cluster_without_subject();
+    let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
+        .map(|name| cluster.get_path(SUBJECT).join(name));
+    fs::rename(&key_path, &next_path).unwrap();
+    let expected_text = "no earlier key of that member";
+    let case = RefusalCase { expected_text, ..build_key_case(&SecretKey::generate()) };
+    run_cases(&mut cluster, vec![case]);
+    fs::rename(next_path, key_path).unwrap();
+    assert_subject_votes_with_its_log(cluster);
+}

@@ -2,7 +2,9 @@ use std::fs;
 use std::time::Duration;
 
 use kiravale_consensus::{Record, StateRecord};
-use kiravale_ledger::{FileFault, FileOperation, Ledger, LedgerOptions, Recovery, VoteLog};
+use kiravale_ledger::{
+    FileFault, FileOperation, Ledger, LedgerOptions, Recovery, VoteLog, store_committee,
+};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::key_file::write_key_file;
 use tempfile::TempDir;
@@ -12,7 +14,7 @@ use crate::common::clock::{WallClock, store_held_step};
 use crate::storage::log_recovery::replace_log_key;
 use crate::{NodeConfig, init_data_directory, replace_storage_secret};
 
-/// A data directory with one logged record, whose next key is a validator's and whose own key is not.
+/// A data directory with one logged record, whose next key has replaced its own in the second set.
 struct PendingRotation {
     consortium: TestConsortium,
     directory: TempDir,
@@ -21,10 +23,13 @@ struct PendingRotation {
 
 impl PendingRotation {
     fn new(has_current_format: bool) -> Self {
-        let (consortium, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
-        let (path, key) = (directory.path(), SecretKey::generate());
-        init_data_directory(path, &consortium.genesis, &key, &NodeConfig::default()).unwrap();
-        let first_secret = StorageKey::new(&key, consortium.committee.get_ledger_id());
+        let (first_set, directory) = (TestConsortium::new(4, 1), tempfile::tempdir().unwrap());
+        let (path, key) = (directory.path(), &first_set.validator_keys[0]);
+        let consortium = rotate_first_key(&first_set);
+        init_data_directory(path, &consortium.genesis, key, &NodeConfig::default()).unwrap();
+        store_committee(&Disk::default(), &path.join("vote-log"), consortium.committee.clone())
+            .unwrap();
+        let first_secret = StorageKey::new(key, consortium.committee.get_ledger_id());
         let (mut log, _) =
             VoteLog::open(Disk::default(), &path.join("vote-log"), &first_secret).unwrap();
         log.rotate([Record::State(StateRecord::Started(7)).encode()]).unwrap();
@@ -43,6 +48,14 @@ impl PendingRotation {
             .storage)
     }
 
+    /// Completes the rotation, and returns a secret that only the secret file holds.
+    fn store_random_secret(&self) -> StorageKey {
+        replace_storage_secret(self.directory.path()).unwrap();
+        let secret = self.load_secret().unwrap();
+        assert_ne!(secret, self.derive_next_secret());
+        secret
+    }
+
     fn derive_next_secret(&self) -> StorageKey {
         StorageKey::new(
             &self.consortium.validator_keys[0],
@@ -55,6 +68,14 @@ impl PendingRotation {
         let (_, recovery) = VoteLog::open(Disk::default(), &path, secret).unwrap();
         matches!(recovery, Recovery::Records(records) if records.len() == 1)
     }
+}
+
+/// Returns the next set, in which validator 0 has another key.
+fn rotate_first_key(set: &TestConsortium) -> TestConsortium {
+    let names = set.committee.get_validators().iter().map(|it| it.name.clone());
+    let mut members = Vec::from_iter(names.zip(set.validator_keys.clone()));
+    members[0].1 = SecretKey::generate();
+    set.replace_validators(kiravale_types::Height(set.committee.get_number() + 1), members, None).0
 }
 
 /// Ends `change` at each of its file operations, and passes the secret of the later starts to `check`.
@@ -217,6 +238,7 @@ fn replacement_keeps_a_clock_step_held_back_after_a_crash_at_any_step() {
 #[test]
 fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() {
     let test = PendingRotation::new(true);
+    let secret = test.store_random_secret();
     let TestConsortium { committee, validator_keys, .. } = &test.consortium;
     let directory = DataDirectory::open(test.directory.path()).unwrap();
     directory.load_keys(committee).unwrap();
@@ -228,7 +250,7 @@ fn key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret() 
         assert_eq!(directory.load_keys(committee).is_ok(), is_own_key);
     }
     drop(directory);
-    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
+    assert_eq!(test.load_secret().unwrap(), secret);
 }
 
 #[test]
@@ -268,10 +290,7 @@ fn key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process(
         _ = fs::remove_file(path.join(name));
         write_key_file(&path.join(name), key).unwrap();
     };
-    let names = first_set.committee.get_validators().iter().map(|it| it.name.clone());
-    let mut members = Vec::from_iter(names.zip(first_set.validator_keys.clone()));
-    members[0].1 = SecretKey::generate();
-    let next_set = first_set.replace_validators(kiravale_types::Height(1), members, None).0;
+    let next_set = rotate_first_key(first_set);
     let directory = DataDirectory::open(path).unwrap();
     directory.load_keys(&first_set.committee).unwrap();
     write_key(DataDirectory::NEXT_KEY_FILE, &next_set.validator_keys[0]);
@@ -286,11 +305,12 @@ fn key_files_of_an_earlier_rotation_do_not_wrap_the_secret_of_a_running_process(
 #[test]
 fn process_keeps_its_secret_and_restores_the_file() {
     let test = PendingRotation::new(true);
+    let secret = test.store_random_secret();
     let (path, committee) = (test.directory.path().join(SECRET_FILE), &test.consortium.committee);
     let directory = DataDirectory::open(test.directory.path()).unwrap();
     directory.load_keys(committee).unwrap();
     fs::remove_file(&path).unwrap();
-    assert_eq!(directory.load_keys(committee).unwrap().storage, test.derive_next_secret());
+    assert_eq!(directory.load_keys(committee).unwrap().storage, secret);
     for is_restored in [true, false] {
         assert_eq!(directory.secret_file.restore_file(&Disk::default()).unwrap(), is_restored);
     }
@@ -300,7 +320,7 @@ fn process_keeps_its_secret_and_restores_the_file() {
         .inject_fault();
     assert!(test.load_secret().is_err(), "an outage was taken for a loss");
     drop(fault);
-    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
+    assert_eq!(test.load_secret().unwrap(), secret);
 }
 
 #[test]
@@ -308,10 +328,10 @@ fn start_with_the_retired_key_keeps_the_secret_file() {
     let test = PendingRotation::new(true);
     let key_path = test.directory.path().join(DataDirectory::KEY_FILE);
     let retired_key = fs::read(&key_path).unwrap();
-    test.load_secret().unwrap();
+    let secret = test.store_random_secret();
     let current_key = fs::read(&key_path).unwrap();
     fs::write(&key_path, retired_key).unwrap();
     assert!(test.load_secret().unwrap_err().to_string().contains("belong to another key"));
     fs::write(&key_path, current_key).unwrap();
-    assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
+    assert_eq!(test.load_secret().unwrap(), secret);
 }
