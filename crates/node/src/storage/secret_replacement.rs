@@ -3,13 +3,18 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, FileSystem, Ledger, LedgerEnd, LedgerOptions, LedgerSource};
+use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource};
 use kiravale_types::Header;
 
 use crate::DataDirectory;
+use crate::membership::damage_reporter::DamageReporter;
+use crate::storage::key_check::has_log_file;
+use crate::storage::log_recovery::has_earlier_start;
 
 /// Gives the stopped validator of `data_path` a random storage secret, rebuilds its indexes from the
 /// certified blocks, and returns the last of those. A start after an interruption completes the work.
+///
+/// If it finds damage, it stores that as a start does, and fails after the replacement.
 pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     let directory = DataDirectory::open_as_owner(data_path)?;
     let committee = directory.load_committee();
@@ -18,22 +23,38 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     let was_closed = LedgerSource::open(&path, committee.clone())?.get_end() == LedgerEnd::Closed;
     // A log that is only unmounted would be lost with the old secret.
     let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let log_names = Disk::default().list_files(&log_path).unwrap_or_default();
     ensure!(
-        directory.config.is_replica || log_names.iter().any(|name| name.ends_with(".log")),
+        directory.config.is_replica || has_log_file(data_path),
         "{log_path:?} holds no vote log; mount it or, if it is lost, let the validator rejoin first"
     );
+    let DamageReporter { log: damage_log, .. } = &DamageReporter::open(Disk::default(), data_path)?;
+    let recover_ledger = |key| -> Result<Header> {
+        let options = LedgerOptions { key, damage_log: damage_log.clone(), ..Default::default() };
+        let ledger = Ledger::open(&path, committee.clone(), options)
+            .with_context(|| format!("cannot open the ledger in {path:?}"))?;
+        if ledger.is_new() && has_earlier_start(&Disk::default(), data_path, &committee)? {
+            damage_log.record_file(&path);
+        }
+        let header = ledger.get_chain_state().header;
+        if was_closed && damage_log.get_finding_count() == 0 {
+            ledger.get_syncer().confirm_height(header.height);
+        }
+        ledger.close().with_context(|| format!("cannot close {path:?}"))?;
+        Ok(header)
+    };
+    // Only the old secret authenticates the durable length, which tells a power loss from damage.
+    recover_ledger(keys.storage)?;
     let key =
         directory.secret_file.replace_secret(&committee, &keys.secret, &mut |key, next_key| {
             // The operator has ruled out another log, and a thief may know `key`.
             directory.replace_file_keys(&committee, key, next_key).map(|_| true)
         })?;
-    let ledger = Ledger::open(&path, committee, LedgerOptions { key, ..Default::default() })
-        .with_context(|| format!("cannot rebuild the indexes in {path:?}"))?;
-    let header = ledger.get_chain_state().header;
-    if was_closed && ledger.get_lost_positions().is_none() {
-        ledger.get_syncer().confirm_height(header.height);
-    }
-    ledger.close().with_context(|| format!("cannot close {path:?}"))?;
+    let header = recover_ledger(key)?;
+    ensure!(
+        damage_log.get_finding_count() == 0,
+        "replaced the storage secret, but found damage in {data_path:?}, whose ledger has {} \
+         verified entries and may lack others; start the validator, which repairs and records it",
+        header.entry_count
+    );
     Ok(header)
 }

@@ -7,6 +7,7 @@ mod file_faults;
 mod fixture;
 mod refused_starts;
 #[cfg(feature = "fault-injection")]
+mod secret_replacement;
 mod set_change;
 mod storage;
 
