@@ -1,4 +1,5 @@
-//! Checks that commits resume within 5 s, given at most f faults and a stable network.
+//! Checks that commits resume within 5 s, given at most f faults and a stable network, and that they
+//! continue while an honest quorum is running and connected.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -12,6 +13,9 @@ use super::{count_preloaded_entries, iter_submissions};
 use crate::history::{History, Submission, Time};
 
 pub const MAX_COMMIT_GAP: Duration = Duration::from_secs(5);
+/// While over f validators are slow, a gap may be longer by this multiple of their added delay. A failed
+/// view and the next commit take that many round trips and fsyncs in sequence.
+const ADDED_DELAY_FACTOR: u32 = 6;
 /// A request that has been pending this long at a fault belongs to a backlog that precedes it.
 const MIN_BACKLOG_AGE: Duration = Duration::from_secs(1);
 
@@ -42,8 +46,8 @@ impl<'a> ProgressCheck<'a> {
         Self { histories, timeline, requests, pending_intervals }
     }
 
-    /// Returns the longest stable time with a request pending and no certificate for a new highest
-    /// position, and reports each such time above the limit.
+    /// Returns the longest time with a connected quorum, a request pending and no certificate for a new
+    /// highest position, and reports each such time above the limit.
     pub fn check_commit_gaps(&self, log: &mut ViolationLog) -> Duration {
         let progress_times = self.collect_progress_times();
         let gaps = self.pending_intervals.iter().flat_map(|interval| {
@@ -52,7 +56,8 @@ impl<'a> ProgressCheck<'a> {
             let ends = times.take_while(|&time| time < interval.end).chain([interval.end]);
             ends.scan(interval.start, |start, end| Some(std::mem::replace(start, end)..end))
         });
-        self.check_waits(gaps, "a new highest position", log)
+        let parts = gaps.flat_map(|gap| self.timeline.iter_connected_parts(gap));
+        self.check_waits(parts, "a new highest position", log)
     }
 
     /// Returns the longest stable time from the first request that was sent after the start or the
@@ -80,7 +85,8 @@ impl<'a> ProgressCheck<'a> {
             })?;
             Some(self.find_wait(first_request.sent_at, requests))
         });
-        self.check_waits(waits, "a request sent after a fault", log)
+        let parts = waits.flat_map(|wait| self.timeline.iter_stable_parts(wait));
+        self.check_waits(parts, "a request sent after a fault", log)
     }
 
     /// Returns the time from `start` until one of `requests` is certified or nothing is pending.
@@ -98,7 +104,8 @@ impl<'a> ProgressCheck<'a> {
         start..end
     }
 
-    /// Returns the longest stable part of `waits`, and reports each one above the limit.
+    /// Returns the longest of `waits`, and reports each one that exceeds its limit, or has a stable part
+    /// above [`MAX_COMMIT_GAP`].
     fn check_waits(
         &self,
         waits: impl Iterator<Item = Range<Time>>,
@@ -106,17 +113,25 @@ impl<'a> ProgressCheck<'a> {
         log: &mut ViolationLog,
     ) -> Duration {
         let mut max_duration = Duration::ZERO;
-        for part in waits.flat_map(|wait| self.timeline.iter_stable_parts(wait)) {
-            let (start_s, duration) = (self.timeline.get_offset_s(part.start), get_duration(part));
-            if duration > MAX_COMMIT_GAP {
+        for wait in waits {
+            let max_wait =
+                MAX_COMMIT_GAP + ADDED_DELAY_FACTOR * self.timeline.find_max_added_delay(&wait);
+            let stable_parts = self.timeline.iter_stable_parts(wait.clone());
+            let mut limits =
+                stable_parts.map(|part| (part, MAX_COMMIT_GAP)).chain([(wait.clone(), max_wait)]);
+            if let Some((part, limit)) =
+                limits.find(|(part, limit)| get_duration(part.clone()) > *limit)
+            {
+                let (start_s, duration) =
+                    (self.timeline.get_offset_s(part.start), get_duration(part));
                 report_violation!(
                     log,
                     CommitGap,
                     "no certificate for {subject} in {duration:.3?} from {start_s:.3} s, expected \
-                     at most {MAX_COMMIT_GAP:?}"
+                     at most {limit:?}"
                 );
             }
-            max_duration = max_duration.max(duration);
+            max_duration = max_duration.max(get_duration(wait));
         }
         max_duration
     }

@@ -13,10 +13,10 @@ const MAX_EXAMPLE_COUNT: usize = 5;
 pub struct Verdict {
     /// The broken promises, in the order of [`Promise`].
     pub violations: Vec<Violation>,
-    /// The longest time with a request pending, at most f faults, a stable network and no
+    /// The longest time with a request pending, an honest quorum running and connected, and no
     /// certificate for a new highest position.
     pub max_commit_gap_s: f64,
-    /// The longest such time from the first request sent after a fault to the first certificate for
+    /// The longest stable time from the first request sent after a fault to the first certificate for
     /// a request sent after that fault.
     pub max_resume_time_s: f64,
     /// One element per episode of divergent responses.

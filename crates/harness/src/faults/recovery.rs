@@ -90,6 +90,7 @@ impl Injector<'_> {
                     validators: vec![validator],
                     started_at,
                     ended_at: has_recovered.then(|| self.setup.recorder.read_clock()),
+                    added_delay_ms: get_added_delay_ms(kind),
                 };
                 self.setup.recorder.update_history(|history| history.faults.push(interval));
                 match class {
@@ -145,6 +146,30 @@ impl Injector<'_> {
     }
 }
 
+/// Returns [`FaultInterval::added_delay_ms`].
+fn get_added_delay_ms(kind: &FaultKind) -> Option<u32> {
+    let delay_ms = match kind {
+        FaultKind::SlowNetwork { added_delay_ms, final_added_delay_ms, loss_percent }
+            if loss_percent.as_fraction() < 1.0 =>
+        {
+            // Each of two targets delays one direction of their link.
+            2.0 * added_delay_ms.0.max(final_added_delay_ms.unwrap_or_default().0)
+        }
+        FaultKind::DegradeLinks { added_round_trip_ms, loss_percent, .. }
+            if loss_percent.as_fraction() < 1.0 =>
+        {
+            added_round_trip_ms.0
+        }
+        FaultKind::SlowDisk { fsync_delay_ms } => fsync_delay_ms.0,
+        FaultKind::SlowCpu { cpu_percent_of_normal_use } if cpu_percent_of_normal_use.0 > 0.0 => {
+            0.0
+        }
+        FaultKind::BlockUdp {} => 0.0,
+        _ => return None,
+    };
+    Some(delay_ms.ceil() as u32)
+}
+
 /// Returns the time over which the restarts are spread, if `kind` stops its targets.
 fn get_restart_spread(kind: &FaultKind) -> Option<Duration> {
     match kind {
@@ -154,5 +179,25 @@ fn get_restart_spread(kind: &FaultKind) -> Option<Duration> {
         | FaultKind::EmptyDisk {}
         | FaultKind::OldDisk { .. } => Some(Duration::ZERO),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_faults_that_leave_their_targets_connected_have_an_added_delay() {
+        for (text, expected_ms) in [
+            ("kind = 'block_udp'", Some(0)),
+            ("kind = 'slow_disk'\nfsync_delay_ms = 4000", Some(4000)),
+            ("kind = 'slow_network'\nadded_delay_ms = 100\nfinal_added_delay_ms = 600", Some(1200)),
+            ("kind = 'degrade_links'\nadded_round_trip_ms = 300\nloss_percent = 2", Some(300)),
+            ("kind = 'degrade_links'\nloss_percent = 100", None),
+            ("kind = 'partition'", None),
+            ("kind = 'pause'", None),
+        ] {
+            assert_eq!(get_added_delay_ms(&toml::from_str(text).unwrap()), expected_ms, "{text}");
+        }
     }
 }

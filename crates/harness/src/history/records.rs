@@ -187,6 +187,10 @@ pub struct FaultInterval {
     pub started_at: Time,
     /// When the validators were back in service, or `None` if the fault outlasted the run.
     pub ended_at: Option<Time>,
+    /// Present if the validators keep running and stay connected: the most that the fault adds to a
+    /// round trip or an fsync.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_delay_ms: Option<u32>,
 }
 
 /// How a fault affects the promises.

@@ -126,6 +126,32 @@ fn exempts_only_the_member_whose_backlog_precedes_the_fault() {
 }
 
 #[test]
+fn measures_a_commit_gap_while_over_f_validators_are_only_slow() {
+    for (slow_validators, added_delay_ms, gap_s, expected) in [
+        (&[0, 1, 2, 3][..], 0, 2.0, &[][..]),
+        (&[0, 1, 2, 3], 0, 5.5, &[CommitGap]),
+        (&[2, 3], 4000, 29.0, &[]),
+        (&[2, 3], 4000, 29.5, &[CommitGap]),
+        (&[3], 4000, 5.5, &[CommitGap]),
+    ] {
+        let mut run = TestRun::new();
+        run.add_slowdown(slow_validators, added_delay_ms);
+        run.commit_new_request(3, 100.0, 100.0 + gap_s);
+        assert_eq!(run.assert_violations(expected).max_commit_gap_s, gap_s);
+    }
+}
+
+#[test]
+fn measures_a_commit_gap_beside_slow_validators_until_over_f_are_down() {
+    let mut run = TestRun::new();
+    run.add_slowdown(&[0, 1, 2, 3], 0);
+    run.add_fault(FaultClass::Benign, &[1], 90.0, Some(150.0));
+    run.add_fault(FaultClass::Benign, &[2], 103.0, Some(150.0));
+    run.commit_new_request(3, 100.0, 140.0);
+    assert_eq!(run.assert_violations(&[]).max_commit_gap_s, 3.0);
+}
+
+#[test]
 fn measures_a_commit_gap_across_overlapping_refused_requests() {
     let mut run = TestRun::new();
     for (number, times_s) in [(3, (10.0, 14.0)), (4, (13.0, 17.0)), (5, (18.0, 22.0))] {

@@ -133,7 +133,14 @@ impl TestRun {
             validators: validators.iter().copied().map(ValidatorIndex).collect(),
             started_at: convert_seconds(start_s),
             ended_at: end_s.map(convert_seconds),
+            added_delay_ms: None,
         });
+    }
+
+    /// Adds a fault that slows `validators` from time 0 on.
+    pub fn add_slowdown(&mut self, validators: &[u16], added_delay_ms: u32) {
+        self.add_fault(FaultClass::Benign, validators, 0.0, Some(1000.0));
+        self.history.faults.last_mut().unwrap().added_delay_ms = Some(added_delay_ms);
     }
 
     /// Records that each of `observers` flagged validator 3.

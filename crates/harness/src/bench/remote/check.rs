@@ -40,6 +40,7 @@ struct ExternalFault {
     at_s: Seconds,
     /// It is absent if the fault outlasted the run.
     duration_s: Option<Seconds>,
+    added_delay_ms: Option<u32>,
 }
 
 pub(super) fn check_results(options: &CheckOptions) -> Result<()> {
@@ -107,6 +108,7 @@ impl ExternalFault {
             validators: self.validators.clone(),
             started_at,
             ended_at: self.duration_s.map(|duration| started_at.saturating_add(duration.0)),
+            added_delay_ms: self.added_delay_ms,
         }
     }
 
