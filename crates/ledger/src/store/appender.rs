@@ -152,7 +152,7 @@ impl Appender {
             .partition_point(|(_, offset)| end_offset - offset >= shared.options.cache_bytes);
         let evicted: Vec<_> = state.cache.drain(..evicted_count).collect();
         let interval_count =
-            state.active.records.get_byte_count() / shared.options.checkpoint_interval_bytes;
+            state.active.compute_weight_bytes() / shared.options.checkpoint_interval_bytes;
         let is_checkpoint_running = state.frozen.is_some();
         // Freeing the evicted blocks would otherwise hold up the readers.
         drop(guard);

@@ -345,8 +345,9 @@ fn replay_blocks(
         let state = &mut *guard;
         state.active.append_block(&block, &compute_entry_keys(&block.entries), &mut state.clients);
         let offsets = state.active.records.start_offset..state.active.records.end_offset;
+        let is_full = state.active.compute_weight_bytes() >= max_memtable_bytes;
         drop(guard);
-        if offsets.end - offsets.start >= max_memtable_bytes {
+        if is_full {
             shared.segment_writer.mark_unsynced(offsets)?;
             ledger.appender.freeze_memtable(&block, ledger.builder.get_chain_state())?;
         }

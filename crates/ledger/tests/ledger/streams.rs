@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kiravale_ledger::{Ledger, LedgerBlock, RequestIndex, SkipReason};
+use kiravale_ledger::{Ledger, LedgerBlock, LedgerOptions, RequestIndex, SkipReason};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, Proposal};
 use kiravale_types::stream::{StreamCondition, StreamGrant, StreamKey, StreamUpdate, Writers};
@@ -180,6 +180,33 @@ fn outcomes_follow_the_model_across_forks_merges_restarts_and_imports() {
         model.compare_states(&follower.ledger).unwrap();
         model.commit_chains(&mut follower, 100 + seed, 3);
     }
+}
+
+/// The blocks alone are too short for a checkpoint, both when they commit and in the rebuild.
+#[test]
+fn many_streams_cause_a_checkpoint_in_commits_and_in_a_rebuild() {
+    let build_options =
+        |checkpoint_interval_bytes| LedgerOptions { checkpoint_interval_bytes, ..build_options() };
+    let mut test = TestLedger::with_options(0, build_options(70_000));
+    let sign_request = |number: u128| {
+        let names = (0..8).map(|index| format!("{number}-{index}"));
+        let mut updates = Vec::from_iter(names.map(StreamUpdate::new));
+        updates.sort_by_key(|update| resolve_name(&update.name).get_id());
+        sign_updates(0, number, &updates)
+    };
+    for requests in Vec::from_iter((1..=40).map(sign_request)).chunks(10) {
+        commit_requests(&mut test, requests);
+    }
+    assert!(test.ledger.get_reader().get_byte_count() < 70_000);
+    let (directory, _) = test.close_ledger();
+    let has_stream_run = || {
+        let paths = list_files(directory.path());
+        paths.iter().any(|path| path.extension().is_some_and(|it| it == "streams"))
+    };
+    let has_run_after_commits = has_stream_run();
+    fs::remove_dir_all(directory.path().join("index")).unwrap();
+    drop(open_ledger(directory.path(), build_options(14_000)));
+    assert_eq!((has_run_after_commits, has_stream_run()), (true, true));
 }
 
 #[test]

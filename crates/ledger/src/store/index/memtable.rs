@@ -9,6 +9,9 @@ use crate::position_table::{PositionTable, ShortHash, ShortHasher};
 use crate::prefetch::CHUNK_LENGTH;
 use crate::store::scan::ScanStart;
 
+/// The memory that one stream's state takes in a table and during its checkpoint.
+const STREAM_STATE_BYTES: u64 = 256;
+
 #[derive(Debug)]
 pub struct Memtable {
     pub records: TableRecords,
@@ -57,6 +60,12 @@ impl Memtable {
                 position += 1;
             }
         }
+    }
+
+    /// Returns the bytes that count towards `checkpoint_interval_bytes`. A short record can update several
+    /// streams, so the length of the blocks alone does not bound the memory.
+    pub fn compute_weight_bytes(&self) -> u64 {
+        self.records.get_byte_count().max(self.streams.len() as u64 * STREAM_STATE_BYTES)
     }
 
     /// Returns the key of the entry at `position`, or `None` if that is not here.
