@@ -2,6 +2,7 @@
 
 mod certificate_gaps;
 mod frozen_format;
+mod pipelining;
 mod sharing;
 
 use std::collections::BTreeSet;

@@ -1,0 +1,78 @@
+//! L3: the announcements of a stall have a budget.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kiravale_consensus::{Event, Message};
+use kiravale_simulator::Settings;
+use kiravale_types::{ValidatorIndex, VoteKind};
+
+use crate::script::{Outcome, Script, has_kind, run_with_seed};
+
+const UPLINK_MBIT_S: u32 = 4;
+const DURATION_S: usize = 4;
+/// Two tenths of the uplink, for that time and the burst of 2 s.
+const MAX_BYTE_COUNT: usize = UPLINK_MBIT_S as usize * 25_000 * (DURATION_S + 2);
+
+/// Stalls commits with 600 uncommitted batches, and calls `act` every 20 ms for [`DURATION_S`]. It asserts
+/// that validator 0 announces at most [`MAX_BYTE_COUNT`] in that time, and that the backlog then commits.
+fn assert_bounded_announcements(act: impl Fn(&mut Script)) {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.pin_bft_mode = true;
+        settings.parameters.uplink_mbit_s = UPLINK_MBIT_S.try_into().ok();
+    };
+    run_with_seed(10, 0, edit_settings, |script| {
+        let byte_count = Rc::new(Cell::new(0));
+        let counter = byte_count.clone();
+        script.drop_packets(move |packet| {
+            if let (0, Some(Message::Announcements(list))) = (packet.source, packet.get_message()) {
+                counter.set(counter.get() + borsh::object_length(list).unwrap());
+            }
+            has_kind(packet, VoteKind::Propose)
+        });
+        repeat_action(script, 60, submit_at_each_validator)?;
+        script.run_for_ms(2000)?;
+        byte_count.set(0);
+        repeat_action(script, DURATION_S * 50, &act)?;
+        let byte_count = byte_count.get();
+        assert_ne!(byte_count, 0);
+        assert!(byte_count <= MAX_BYTE_COUNT, "announcements exceed MAX_BYTE_COUNT: {byte_count}");
+        script.deliver_all();
+        script.require_progress(&script.list_nodes())?;
+        script.drain_clients()
+    });
+}
+
+fn repeat_action(script: &mut Script, count: usize, act: impl Fn(&mut Script)) -> Outcome {
+    (0..count).try_for_each(|_| {
+        act(script);
+        script.run_for_ms(20)
+    })
+}
+
+fn submit_at_each_validator(script: &mut Script) {
+    for node in script.list_nodes() {
+        script.submit_new_request(node);
+    }
+}
+
+#[test]
+#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
+fn repeated_announcements_stay_within_the_budget() {
+    assert_bounded_announcements(|_| {});
+}
+
+#[test]
+#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
+fn announcements_of_new_batches_stay_within_the_budget() {
+    assert_bounded_announcements(submit_at_each_validator);
+}
+
+/// A full send queue is reported as a reconnection.
+#[test]
+#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
+fn announcements_after_reconnections_stay_within_the_budget() {
+    assert_bounded_announcements(|script| {
+        script.push_event(0, Event::PeerConnected(ValidatorIndex(1)));
+    });
+}
