@@ -10,3 +10,5 @@ The request keys need no weight, because a request is longer than its key.
 **Test.** `many_streams_cause_a_checkpoint_in_commits_and_in_a_rebuild`.
 
 **Cost.** With over one new stream per 256 bytes of blocks, checkpoints are more frequent: three times in that case.
+
+**Measured.** One rebuild of 372 MB of such blocks peaked at 701 MB.
