@@ -16,3 +16,6 @@ which failed without the findings of `format` and of the vote log.
 `damage_before_the_start_is_left_for_the_check_to_report` covers the trade index.
 
 **Cost.** A replaced ledger volume now causes a damage record.
+
+**Still open.** A deleted vote log leaves no damage record.
+`test_a_start_reports_a_deleted_vote_log` in `system_tests/test_validator_bugs.py` is the expected failure.

@@ -16,6 +16,9 @@ kept such a receipt. A full fix needs a second receipt format that readers negot
 The absence of a governance entry is not evidence either.
 
 **Test.** `test_a_false_absence_of_the_record_of_another_key_is_flagged`, for both SDKs. It fails on bf8be8d.
-`test_a_denial_only_under_another_key_becomes_evidence` shows the rest, and is expected to fail.
+`test_a_denial_only_under_another_key_becomes_evidence` covers [the later fix](../evidence-by-member-and-replica.md).
 
 **Cost.** One more look-up after such a lie.
+
+**Still open.** A validator that withholds the member proof of the reader's key gets a query by key, whose denial is no evidence.
+`test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence` in `system_tests/test_validator_bugs.py` is the expected failure.

@@ -20,3 +20,6 @@ A peer proves its next key only from 500 ms after its start. Such an exchange no
 
 **Regression.** The model-made core test found that a deleted `ledger/validator-sets.json` was then rewritten without a finding. A start now
 reports a file that lacks the set of the ledger's head. `missing_history_is_a_finding_once_the_ledger_has_a_block_of_the_next_set` failed without that.
+
+**Still open.** With empty disks and no `peer_listen_address`, a rotated validator never reaches peers that have all moved.
+`test_a_rotated_validator_with_empty_disks_needs_no_listen_address` in `system_tests/test_validator_bugs.py` is the expected failure.

@@ -12,3 +12,6 @@ the tail copy at once. A wrong checksum, a missing unsynced record and a repeate
 **Test.** `start_reports_an_edited_certificate_record_but_no_torn_one` and `start_reports_the_deletion_of_the_first_checkpoint`.
 
 **Cost.** One more sync per index build, and a few certificate verifications per start.
+
+**Still open.** After a kill, head slots with a wrong checksum leave no damage record.
+`test_a_start_reports_a_last_certificate_with_a_wrong_checksum` in `system_tests/test_validator_bugs.py` is the expected failure.

@@ -39,3 +39,6 @@ No safety depends on the test:
 the outage, guard against a binding that is too strict.
 
 **Cost.** Five `stat` calls twice a second, and one per stored file at the start. Neither was measured.
+
+**Still open.** The same files under another device number are refused until a restart.
+`test_a_vote_log_that_returns_under_another_device_number_is_used` in `system_tests/test_validator_bugs.py` is the expected failure.

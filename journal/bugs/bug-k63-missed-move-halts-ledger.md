@@ -20,3 +20,6 @@ passed, and the longest gap was 3.1 s.
 
 **Cost.** One TLS handshake per silent peer and second. Whoever knows the ledger id and reaches the peer port learns the
 set number and the validator's public keys, and can make it verify one invalid certificate per connection.
+
+**Still open.** A validator that missed its own move and those of all peers needs a current `validator-sets.json`.
+`test_a_moved_validator_learns_that_all_peers_have_moved` in `system_tests/test_validator_bugs.py` is the expected failure.
