@@ -39,7 +39,7 @@ On the earlier client, the property test fails because calls wait although their
 clone that had sent its predecessor was dropped (`an_update_outlasts_the_client_of_its_predecessor`).
 
 **Cost.** Programs that pipelined separate calls without `after`, or that send an observed version, are refused until they state that. Separate calls *without* an expected
-version are no longer linked. The successor of a record that is only absent waits for its expiry at a gateway, where one replica used to answer 424.
+version are no longer linked, which [K916](bug-k915-k916-k917-unstated-stream-updates.md) corrects. The successor of a record that is only absent waits for its expiry at a gateway, where one replica used to answer 424.
 
 Each update also has a task. One `submit_many` of 20,000 updates of one stream, 400 bytes each, gave these rates per second in alternating runs against four validators of 0.4.0.
 The load average was 150 on 32 cores and the builds differ, so they do not isolate the cost.

@@ -1,6 +1,7 @@
 """Records with conditions."""
 
 import asyncio
+import contextlib
 import itertools
 import pickle
 from collections.abc import Awaitable
@@ -205,3 +206,22 @@ def test_an_observed_version_passes_a_failure_but_not_in_its_batch(devnet: Devne
         with pytest.raises(StreamRejectedError):
             client.submit(first)
         client.submit(second)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K920")
+def test_after_covers_the_content_of_an_update_that_its_batch_did_not_send(devnet: Devnet) -> None:
+    first, second = build_pipeline("unsent", 2)
+    padding = [build_record() for _ in range(200)]
+    with devnet.open_client() as client:
+        client.submit(first)
+        with pytest.raises(FormatError):
+            client.submit_many(
+                [
+                    build_record(StreamUpdate("invalid ", 0)),
+                    *padding,
+                    replace(first, payload=b"new"),
+                ]
+            )
+        with contextlib.suppress(PredecessorFailedError):
+            client.submit(second)
+        assert client.get_stream("unsent").version == 1

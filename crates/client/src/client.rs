@@ -1,6 +1,7 @@
 //! The client of one key.
 
 mod chained_calls;
+mod isolated_calls;
 
 use std::sync::Arc;
 
@@ -228,19 +229,11 @@ impl Client {
     /// invalid or cannot be signed: the [`Submission`] returns every other error.
     ///
     /// If the `after` of a stream update names another of this client, it builds on the content of that
-    /// call, and fails with [`Error::PredecessorFailed`] if that is rejected, expires or conflicts.
+    /// call, and fails with [`Error::PredecessorFailed`] if that is rejected, expires or conflicts. An update
+    /// without `version_observed` whose `after` names none of its stream awaits this client's preceding
+    /// update of that stream, and fails with it (`docs/streams.md`, "Pipelining").
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
         self.queue_record(record, Scope::Call(None)).await
-    }
-
-    /// Like [`Client::submit`], for a service whose callers share a client. Outside ordered mode, no other
-    /// call affects the outcome: `after` names only an id in the ledger.
-    pub async fn submit_isolated(&self, record: Record) -> Result<CommitCertificate, Error> {
-        if self.get_identity().config.is_ordered {
-            return self.submit(record).await;
-        }
-        record.check_version_source(|_| false)?;
-        self.queue_unordered_record(record).await?.await
     }
 
     /// In ordered mode, returns the ids of the failed and refused records, in the order in which

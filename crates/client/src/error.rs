@@ -65,7 +65,8 @@ pub enum Error {
     /// under the same id.
     #[error(
         "a predecessor of the record has failed; in ordered mode, submit the records of \
-         `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`"
+         `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`; \
+         if a stream update does not build on this client's preceding one, set `version_observed`"
     )]
     PredecessorFailed,
     /// The request was not sent: it does not state which record makes its expected version of this stream.

@@ -250,6 +250,9 @@ impl Chain {
             self.failed_records.remove_recorded_id(update.request_id);
         }
         self.failed_records.prepend_ids(failed_entries().map(|it| it.request_id));
+        for update in failed_entries().filter_map(|it| it.update.as_ref()) {
+            self.failed_records.add_update(update);
+        }
         let successor_error = match error {
             Error::Unauthenticated { .. } | Error::Closed => error.clone(),
             _ => Error::PredecessorFailed,
@@ -327,7 +330,8 @@ impl Chain {
         drop(entry.signed);
         match outcome {
             Err(Error::PredecessorFailed) if entry.update.is_some() => {
-                self.refused_updates.push((entry.request_id, entry.callers));
+                let Entry { request_id, update: record, callers, .. } = entry;
+                self.refused_updates.push(RefusedUpdate { request_id, record, callers });
             }
             outcome => send_outcome(entry.callers, outcome),
         }

@@ -1,22 +1,35 @@
 //! The failed and refused records of one chain. They follow all of its pending records.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::{Arc, Weak};
 
 use kiravale_types::RequestId;
+
+use crate::Record;
 
 /// A batch of up to this many records can be repeated as a whole.
 const MAX_RECORDED_ID_COUNT: usize = 1 << 16;
 
-/// An id leaves the list only by [`FailedRecords::admit_call`] or [`FailedRecords::remove_id`]. So
-/// the list has no size limit: a later record could pass an id that it had evicted.
+/// An id leaves the list only by [`FailedRecords::admit_call`], [`FailedRecords::remove_id`] or
+/// [`FailedRecords::confirm_update`]. So the list has no size limit: a later record could pass an id
+/// that it had evicted.
 #[derive(Default)]
 pub(super) struct FailedRecords {
     /// In the order of their first calls.
     ids_by_rank: BTreeMap<i64, RequestId>,
     ranks: HashMap<RequestId, i64>,
+    /// The listed ids whose calls update streams.
+    updates: HashMap<RequestId, FailedUpdate>,
     /// The most recently recorded ids, whose repetition passes no record.
     recorded_ids: HashSet<RequestId>,
     recorded_order: VecDeque<RequestId>,
+}
+
+#[derive(Default)]
+struct FailedUpdate {
+    stream_names: HashSet<String>,
+    /// The record of the only listed call with this id. It is empty after a second call.
+    sole_record: Weak<Record>,
 }
 
 impl FailedRecords {
@@ -50,14 +63,38 @@ impl FailedRecords {
         for request_id in request_ids.rev() {
             // An id that several calls have takes the rank of the first.
             if !self.recorded_ids.contains(&request_id) {
-                self.remove_id(request_id);
+                self.remove_rank(request_id);
             }
             let rank = self.ids_by_rank.first_key_value().map_or(0, |(rank, _)| rank - 1);
             self.insert_id(request_id, rank);
         }
     }
 
-    pub fn remove_id(&mut self, request_id: RequestId) {
+    /// Adds a failed or refused call of the update `record`, if its id is listed.
+    pub fn add_update(&mut self, record: &Arc<Record>) {
+        if self.ranks.contains_key(&record.request_id) {
+            let update = self.updates.entry(record.request_id).or_default();
+            let is_first = update.stream_names.is_empty();
+            update.sole_record = if is_first { Arc::downgrade(record) } else { Weak::new() };
+            update.stream_names.extend(record.streams.iter().map(|it| it.name.clone()));
+        }
+    }
+
+    /// Removes the id of `record`, whose content the ledger holds, unless another call has listed it too.
+    pub fn confirm_update(&mut self, record: &Arc<Record>) {
+        let update = self.updates.get(&record.request_id);
+        if update.is_some_and(|it| it.sole_record.as_ptr() == Arc::as_ptr(record)) {
+            self.remove_id(record.request_id);
+        }
+    }
+
+    /// Removes `request_id`, and returns the names of the streams that its calls update.
+    pub fn remove_id(&mut self, request_id: RequestId) -> HashSet<String> {
+        self.remove_rank(request_id);
+        self.updates.remove(&request_id).unwrap_or_default().stream_names
+    }
+
+    fn remove_rank(&mut self, request_id: RequestId) {
         if let Some(rank) = self.ranks.remove(&request_id) {
             self.ids_by_rank.remove(&rank);
         }

@@ -2,6 +2,7 @@
 //! its `after` keeps it from committing before an earlier record of that chain.
 
 mod chain;
+mod earlier_updates;
 mod failed_records;
 mod recent_map;
 mod refused_updates;
@@ -19,7 +20,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
-use self::refused_updates::RefusedUpdates;
+use self::refused_updates::{RefusedUpdate, RefusedUpdates};
 use self::updates::UpdateIndex;
 pub(crate) use self::updates::{LastUpdates, Predecessors, ResultSender, Scope};
 use crate::outcome::{Outcome, compare_content};
@@ -155,8 +156,16 @@ impl Chains {
                 .find(|(key, number)| state.chains.get(key).is_some_and(|it| it.is_last(*number)))
                 .map_or(ChainKey::Streams(number), |(key, _)| key.clone()),
         };
-        let result_sender = (!record.streams.is_empty())
-            .then(|| state.updates.insert_call(record, scope, (key.clone(), number), self));
+        let result_sender = (!record.streams.is_empty()).then(|| {
+            state.updates.insert_call(
+                record,
+                scope,
+                (key.clone(), number),
+                &predecessors,
+                validity.is_ok(),
+                self,
+            )
+        });
         let validity = record.check_after().and(validity);
         let update = result_sender.flatten().map(|result_sender| AddedUpdate {
             predecessors: predecessors.clone(),
@@ -190,7 +199,14 @@ impl Chains {
                 match record.streams.is_empty() {
                     true => drop(caller.send(Err(Error::PredecessorFailed))),
                     false => {
-                        refused_updates.add_updates(vec![(record.request_id, vec![caller])], self);
+                        let record = Arc::new(record.clone());
+                        chain.failed_records.add_update(&record);
+                        let update = RefusedUpdate {
+                            request_id: record.request_id,
+                            record: Some(record),
+                            callers: vec![caller],
+                        };
+                        refused_updates.add_updates(vec![update], self);
                     }
                 }
                 return None;
@@ -229,8 +245,15 @@ impl Chains {
     }
 
     pub fn skip_failed_records(&self, request_ids: &[RequestId]) {
-        if let Some(chain) = self.state.lock().chains.get_mut(&ChainKey::Client) {
-            request_ids.iter().for_each(|&request_id| chain.failed_records.remove_id(request_id));
+        let State { chains, updates, .. } = &mut *self.state.lock();
+        let Some(chain) = chains.get_mut(&ChainKey::Client) else { return };
+        for &request_id in request_ids {
+            // A rival may have made the versions that the skipped update was to make.
+            chain
+                .failed_records
+                .remove_id(request_id)
+                .iter()
+                .for_each(|it| updates.reset_stream(it));
         }
     }
 

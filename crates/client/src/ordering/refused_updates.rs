@@ -8,13 +8,18 @@ use kiravale_types::{Position, RequestId, RequestKey};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use super::Chains;
+use super::{ChainKey, Chains};
 use crate::expiry::{MAX_SINGLE_LOOKUP_COUNT, RETRY_DELAY};
-use crate::outcome::{Outcome, send_outcome};
-use crate::{Error, RequestOutcome};
+use crate::outcome::{Outcome, compare_content, send_outcome};
+use crate::{Error, Record, RequestOutcome};
 
-/// The id of an update, and the callers that await its outcome.
-pub(super) type RefusedUpdate = (RequestId, Vec<oneshot::Sender<Outcome>>);
+/// An update, and the callers that await its outcome.
+pub(super) struct RefusedUpdate {
+    pub request_id: RequestId,
+    /// Present if a chain has refused it.
+    pub record: Option<Arc<Record>>,
+    pub callers: Vec<oneshot::Sender<Outcome>>,
+}
 
 /// The updates that wait for the next look-up.
 #[derive(Default)]
@@ -34,7 +39,7 @@ impl RefusedUpdates {
     /// Returns the updates that a caller still awaits, or `None` if there is none.
     fn take_batch(&mut self) -> Option<Vec<RefusedUpdate>> {
         let mut batch = std::mem::take(&mut self.updates);
-        batch.retain(|(_, callers)| callers.iter().any(|caller| !caller.is_closed()));
+        batch.retain(|it| it.callers.iter().any(|caller| !caller.is_closed()));
         self.is_resolving = !batch.is_empty();
         self.is_resolving.then_some(batch)
     }
@@ -44,14 +49,15 @@ impl Chains {
     /// Returns the entry with `request_id` as [`Error::Conflict`], or else [`Error::PredecessorFailed`].
     pub async fn look_up_update(self: &Arc<Self>, request_id: RequestId) -> Outcome {
         let (sender, receiver) = oneshot::channel();
-        self.state.lock().refused_updates.add_updates(vec![(request_id, vec![sender])], self);
+        let update = RefusedUpdate { request_id, record: None, callers: vec![sender] };
+        self.state.lock().refused_updates.add_updates(vec![update], self);
         receiver.await.unwrap_or(Err(Error::Closed))
     }
 
     async fn resolve_refused_updates(self: Arc<Self>) {
         let take_batch = || self.state.lock().refused_updates.take_batch();
         while let Some(batch) = take_batch() {
-            let request_ids = Vec::from_iter(batch.iter().map(|&(request_id, _)| request_id));
+            let request_ids = Vec::from_iter(batch.iter().map(|it| it.request_id));
             let outcomes = match self.look_up_outcomes(request_ids).await {
                 Ok(outcomes) => outcomes,
                 Err(error) => match self.reader.check_token_refusal(error).await {
@@ -63,7 +69,16 @@ impl Chains {
                     }
                 },
             };
-            for ((_, callers), outcome) in batch.into_iter().zip(outcomes) {
+            let identity = &self.reader.pool.identity;
+            for (RefusedUpdate { record, callers, .. }, outcome) in batch.into_iter().zip(outcomes)
+            {
+                if identity.config.is_ordered
+                    && let (Some(record), Err(Error::Conflict(certificate))) = (record, &outcome)
+                    && compare_content(&record, identity, false, (**certificate).clone()).is_ok()
+                    && let Some(chain) = self.state.lock().chains.get_mut(&ChainKey::Client)
+                {
+                    chain.failed_records.confirm_update(&record);
+                }
                 send_outcome(callers, outcome);
             }
         }

@@ -13,6 +13,7 @@ use kiravale_types::stream::StreamUpdate;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::earlier_updates::EarlierUpdates;
 use super::recent_map::RecentMap;
 use super::{ChainKey, Chains};
 use crate::outcome::Outcome;
@@ -37,6 +38,8 @@ enum UpdateResult {
     Recorded,
     /// The ledger holds its id, but not that content.
     Diverged,
+    /// The ledger holds its rejection.
+    Rejected,
     /// The ledger holds no record with its id.
     Absent,
     /// The call says nothing about the ledger: it was invalid, unsigned or cancelled.
@@ -47,6 +50,8 @@ enum UpdateResult {
 struct UpdateCall {
     /// Its chain, and its number there.
     entry: Option<(ChainKey, u64)>,
+    /// Whether it depends on an `after` that may name a later update of its stream.
+    may_await_later_call: bool,
     result: Shared<BoxFuture<'static, UpdateResult>>,
 }
 
@@ -58,6 +63,9 @@ enum Relation {
     Competitor,
     /// Its `after` names that one.
     After,
+    /// It states nothing about a stream of which that one is the client's preceding update. If neither
+    /// `is_conditional`, it passes one that is rejected or undecided.
+    Earlier { is_conditional: bool },
 }
 
 /// The calls that one update depends on.
@@ -75,6 +83,7 @@ pub(crate) struct LastUpdates {
 struct LastUpdate {
     call: UpdateCall,
     expected_version: Option<u64>,
+    after: Option<RequestId>,
     /// What it builds on, and so what a competitor builds on too.
     base: Option<UpdateCall>,
 }
@@ -84,10 +93,11 @@ struct LastUpdate {
 pub(super) struct UpdateIndex {
     /// The last call with each id, until it has a result.
     pending_calls: HashMap<RequestId, UpdateCall>,
-    /// The ids whose last decided call is `Diverged` or `Absent`.
+    /// The ids whose last decided call is not `Recorded`, and those without a decided call.
     failures: RecentMap<RequestId, UpdateResult>,
+    earlier_updates: EarlierUpdates,
     rows: LastUpdates,
-    /// In ordered mode, the lowest expected version of each stream, with 0 for none.
+    /// In ordered mode, the lowest expected version of each stream, with 0 for none. A skip resets it.
     lowest_versions: RecentMap<String, u64>,
 }
 
@@ -114,7 +124,7 @@ impl UpdateCall {
         entry: Option<(ChainKey, u64)>,
         result: impl Future<Output = UpdateResult> + Send + 'static,
     ) -> Self {
-        Self { entry, result: result.boxed().shared() }
+        Self { entry, may_await_later_call: false, result: result.boxed().shared() }
     }
 }
 
@@ -145,6 +155,10 @@ impl Predecessors {
                 (Relation::Competitor, _) | (_, UpdateResult::Recorded) => {}
                 // The validators decide it, once any client has recorded that id.
                 (Relation::After, UpdateResult::Undecided) => {}
+                (
+                    Relation::Earlier { is_conditional: false },
+                    UpdateResult::Rejected | UpdateResult::Undecided,
+                ) => {}
                 _ => return false,
             }
         }
@@ -156,8 +170,8 @@ impl Predecessors {
         for (call, relation) in self.0.iter().filter(|it| it.1 != Relation::Competitor) {
             match (relation, call.result.clone().await) {
                 (_, UpdateResult::Recorded) => {}
-                (Relation::After, UpdateResult::Absent | UpdateResult::Undecided) => {}
-                _ => return true,
+                (Relation::Base, _) | (_, UpdateResult::Diverged) => return true,
+                _ => {}
             }
         }
         false
@@ -168,28 +182,45 @@ impl LastUpdate {
     fn is_competitor(&self, update: &StreamUpdate) -> bool {
         update.expected_version.is_some_and(|it| it <= self.expected_version.unwrap_or(0))
     }
+
+    /// Returns whether it may wait for `update` of `record`, which then must not wait for it.
+    fn may_follow(&self, record: &Record, update: &StreamUpdate) -> bool {
+        let is_lower = |version| Some(version) < self.expected_version.or(Some(1));
+        self.call.may_await_later_call
+            && (self.after == Some(record.request_id)
+                || update.expected_version.is_some_and(is_lower))
+    }
 }
 
 impl LastUpdates {
-    fn find_base(&self, update: &StreamUpdate) -> Option<&UpdateCall> {
-        let last = self.streams.get(&update.name).filter(|_| update.expected_version != Some(0))?;
+    fn find_last(&self, record: &Record, update: &StreamUpdate) -> Option<&LastUpdate> {
+        self.streams.get(&update.name).filter(|it| !it.may_follow(record, update))
+    }
+
+    fn find_base(&self, record: &Record, update: &StreamUpdate) -> Option<&UpdateCall> {
+        let last = self.find_last(record, update).filter(|_| update.expected_version != Some(0))?;
         if last.is_competitor(update) { last.base.as_ref() } else { Some(&last.call) }
     }
 
     fn find_predecessors(&self, record: &Record) -> Predecessors {
         let mut predecessors = Vec::new();
         for update in &record.streams {
-            let competitor = self.streams.get(&update.name).filter(|it| it.is_competitor(update));
+            let competitor = self.find_last(record, update).filter(|it| it.is_competitor(update));
             predecessors.extend(competitor.map(|it| (it.call.clone(), Relation::Competitor)));
-            predecessors.extend(self.find_base(update).map(|it| (it.clone(), Relation::Base)));
+            predecessors
+                .extend(self.find_base(record, update).map(|it| (it.clone(), Relation::Base)));
         }
         Predecessors(predecessors)
     }
 
     fn insert_call(&mut self, record: &Record, call: &UpdateCall) {
         for update @ &StreamUpdate { expected_version, .. } in &record.streams {
-            let (call, base) = (call.clone(), self.find_base(update).cloned());
-            self.streams.insert(update.name.clone(), LastUpdate { call, expected_version, base });
+            if self.streams.get(&update.name).is_some_and(|it| it.may_follow(record, update)) {
+                continue;
+            }
+            let (call, base) = (call.clone(), self.find_base(record, update).cloned());
+            let last = LastUpdate { call, expected_version, after: record.after, base };
+            self.streams.insert(update.name.clone(), last);
         }
     }
 
@@ -233,11 +264,56 @@ impl UpdateIndex {
                     batch.as_ref().map(|it| it.find_predecessors(record)).unwrap_or_default();
                 let call = record.after.and_then(|id| self.find_call(id, chains));
                 predecessors.0.extend(call.map(|it| (it, Relation::After)));
-                let has_base =
-                    |update: &_| batch.as_ref().is_some_and(|it| it.find_base(update).is_some());
+                let has_base = |update: &_| {
+                    batch.as_ref().is_some_and(|it| it.find_base(record, update).is_some())
+                };
+                let unstated_updates = record.streams.iter().filter(|it| {
+                    !(record.version_observed || has_base(it) || self.has_source_call(record, it))
+                });
+                predecessors.0.extend(
+                    unstated_updates.filter_map(|it| self.find_earlier_call(record, it, chains)),
+                );
                 (predecessors, record.check_version_source(has_base))
             }
         }
+    }
+
+    /// Returns whether the `after` of `record` names an earlier call that updates the stream of `update`.
+    fn has_source_call(&self, record: &Record, update: &StreamUpdate) -> bool {
+        record.after.is_some_and(|id| self.earlier_updates.contains_update(&update.name, id))
+    }
+
+    /// Returns the call that precedes `update` of `record` on its stream, unless that is recorded.
+    fn find_earlier_call(
+        &self,
+        record: &Record,
+        update: &StreamUpdate,
+        chains: &Arc<Chains>,
+    ) -> Option<(UpdateCall, Relation)> {
+        let has_version = update.expected_version.is_some();
+        for earlier in self.earlier_updates.iter_updates(record.request_id, update) {
+            let is_conditional = has_version || earlier.is_conditional;
+            let relation = Relation::Earlier { is_conditional };
+            if let Some(call) = self.pending_calls.get(&earlier.request_id) {
+                // Two expected versions show which record comes first.
+                if !call.may_await_later_call || has_version && earlier.expected_version.is_some() {
+                    return Some((call.clone(), relation));
+                }
+                continue;
+            }
+            match self.failures.get_value(&earlier.request_id)? {
+                UpdateResult::Rejected | UpdateResult::Undecided if !is_conditional => {}
+                result => {
+                    return Some((build_failed_call(earlier.request_id, result, chains), relation));
+                }
+            }
+        }
+        None
+    }
+
+    /// Makes the next update of the stream `name` in ordered mode state its version's source.
+    pub fn reset_stream(&mut self, name: &String) {
+        self.lowest_versions.remove_value(name);
     }
 
     /// Adds the call of the update `record`. It returns `None` if no later call needs its result.
@@ -246,10 +322,18 @@ impl UpdateIndex {
         record: &Record,
         scope: &Scope,
         entry: (ChainKey, u64),
+        predecessors: &Predecessors,
+        has_version_source: bool,
         chains: &Arc<Chains>,
     ) -> Option<ResultSender> {
         let Scope::Ordered = scope else {
-            return Some(self.insert_unordered_call(record, scope, entry, chains));
+            let sender = self.insert_unordered_call(record, scope, entry, predecessors, chains);
+            let is_conditional =
+                has_version_source && record.streams.iter().any(|it| it.expected_version.is_some());
+            for update in record.streams.iter().filter(|_| matches!(scope, Scope::Call(_))) {
+                self.earlier_updates.insert_update(record.request_id, update, is_conditional);
+            }
+            return Some(sender);
         };
         for StreamUpdate { name, expected_version, .. } in &record.streams {
             let earlier_version = self.lowest_versions.get_value(name).unwrap_or(u64::MAX);
@@ -264,12 +348,22 @@ impl UpdateIndex {
         record: &Record,
         scope: &Scope,
         entry: (ChainKey, u64),
+        predecessors: &Predecessors,
         chains: &Arc<Chains>,
     ) -> ResultSender {
+        let has_unknown_after = record.after.is_some()
+            && !record.streams.iter().any(|it| self.has_source_call(record, it));
+        // No update of a stream precedes its creation, and no row names a later one.
+        let may_await_later_call = matches!(scope, Scope::Call(_))
+            && record.streams.iter().any(|it| it.expected_version != Some(0))
+            && (has_unknown_after || predecessors.0.iter().any(|it| it.0.may_await_later_call));
         let open_channel = || {
             let (sender, receiver) = oneshot::channel();
             let result = receiver.map(|it| it.unwrap_or(UpdateResult::Undecided));
-            (sender, UpdateCall::new(Some(entry.clone()), result))
+            (
+                sender,
+                UpdateCall { may_await_later_call, ..UpdateCall::new(Some(entry.clone()), result) },
+            )
         };
         let ((sender, call), (after_sender, after_call)) = (open_channel(), open_channel());
         let (request_id, mut previous_call) = (record.request_id, None);
@@ -289,21 +383,31 @@ impl UpdateIndex {
         if let Some(call) = self.pending_calls.get(&request_id) {
             return Some(call.clone());
         }
-        if self.failures.get_value(&request_id)? == UpdateResult::Diverged {
-            return Some(UpdateCall::new(None, ready(UpdateResult::Diverged)));
-        }
-        // Another client may have recorded the id since.
-        let chains = chains.clone();
-        Some(UpdateCall::new(None, async move {
-            match chains.look_up_update(request_id).await {
-                Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none() => {
-                    UpdateResult::Recorded
-                }
-                Err(Error::Conflict(_) | Error::PredecessorFailed) => UpdateResult::Absent,
-                _ => UpdateResult::Undecided,
-            }
-        }))
+        let result = self.failures.get_value(&request_id)?;
+        (result != UpdateResult::Undecided).then(|| build_failed_call(request_id, result, chains))
     }
+}
+
+/// Returns the completed call with `request_id`, whose `result` is not `Recorded`.
+fn build_failed_call(
+    request_id: RequestId,
+    result: UpdateResult,
+    chains: &Arc<Chains>,
+) -> UpdateCall {
+    if result == UpdateResult::Diverged {
+        return UpdateCall::new(None, ready(result));
+    }
+    // Another client may have recorded the id since.
+    let chains = chains.clone();
+    UpdateCall::new(None, async move {
+        match chains.look_up_update(request_id).await {
+            Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none() => {
+                UpdateResult::Recorded
+            }
+            Err(Error::Conflict(_) | Error::PredecessorFailed) => UpdateResult::Absent,
+            _ => UpdateResult::Undecided,
+        }
+    })
 }
 
 impl ResultSender {
@@ -317,12 +421,10 @@ impl ResultSender {
         let result = match outcome {
             Ok(_) => UpdateResult::Recorded,
             Err(Error::Conflict(_)) => UpdateResult::Diverged,
-            Err(
-                Error::StreamRejected(_)
-                | Error::PredecessorFailed
-                | Error::Expired
-                | Error::ClockBehind(_),
-            ) => UpdateResult::Absent,
+            Err(Error::StreamRejected(_)) => UpdateResult::Rejected,
+            Err(Error::PredecessorFailed | Error::Expired | Error::ClockBehind(_)) => {
+                UpdateResult::Absent
+            }
             Err(_) => UpdateResult::Undecided,
         };
         let Self { sender, after_sender, previous_call, request_id, entry } = self;
@@ -344,7 +446,7 @@ impl ResultSender {
                 index.pending_calls.remove(&request_id);
                 match result {
                     UpdateResult::Recorded => index.failures.remove_value(&request_id),
-                    UpdateResult::Undecided => {}
+                    UpdateResult::Undecided if index.failures.get_value(&request_id).is_some() => {}
                     _ => index.failures.insert_value(request_id, result),
                 }
             }

@@ -36,6 +36,10 @@ enum Style {
     Isolated,
     /// Not at all.
     Unstated,
+    /// With an `after` that names a record without streams.
+    Unrelated,
+    /// With `after`, except for the last update, which has no expected version.
+    Unconditional,
 }
 
 /// One submission of a pipeline's records. The last of them is in no other run.
@@ -47,6 +51,8 @@ struct Run {
 struct Call {
     record: Record,
     entry_count_at_start: u64,
+    /// Whether its client may know no statement about its stream.
+    may_await_stream: bool,
     /// `None` if the call was cancelled.
     outcome: Option<Arc<OnceLock<Result<CommitCertificate, Error>>>>,
 }
@@ -65,6 +71,8 @@ struct Program {
     signer: Arc<UnreliableSigner>,
     shared_client: Client,
     rival: Client,
+    /// The id of a record without streams.
+    document_id: RequestId,
 }
 
 /// Delays signatures at random, so that requests overtake each other.
@@ -140,14 +148,35 @@ impl Program {
         generator: &mut StdRng,
     ) -> Run {
         use Style::*;
-        let styles = [Batch, Batch, Ordered, After, After, Shuffled, Isolated, Unstated];
+        let styles = [
+            Batch,
+            Batch,
+            Ordered,
+            After,
+            After,
+            Shuffled,
+            Isolated,
+            Unstated,
+            Unrelated,
+            Unconditional,
+        ];
         let style = styles[generator.random_range(0..styles.len())];
         records[0].version_observed = true;
-        for index in (1..records.len()).filter(|_| matches!(style, After | Shuffled | Isolated)) {
+        for index in (1..records.len())
+            .filter(|_| matches!(style, After | Shuffled | Isolated | Unconditional))
+        {
             records[index].after = Some(records[index - 1].request_id);
         }
+        if style == Unrelated {
+            records[1..].iter_mut().for_each(|it| it.after = Some(self.document_id));
+        } else if style == Unconditional {
+            let last = records.last_mut().unwrap();
+            (last.after, last.streams[0].expected_version) = (None, None);
+        }
+        // These two state nothing, so their guarantee needs a client without other writers of the stream.
+        let is_implicit = matches!(style, Unrelated | Unconditional);
         // A new client stands for another process, or for a restart.
-        let is_shared = style != Ordered && generator.random_bool(0.6);
+        let is_shared = style != Ordered && !is_implicit && generator.random_bool(0.6);
         let client = if is_shared {
             self.shared_client.clone()
         } else {
@@ -163,7 +192,8 @@ impl Program {
         for index in order {
             let client = clients[generator.random_range(0..2)].clone();
             if !pipeline.is_uncontested && generator.random_ratio(1, 16) {
-                let rival = if generator.random() { &client } else { &self.rival }.clone();
+                let rival =
+                    if generator.random() && !is_implicit { &client } else { &self.rival }.clone();
                 let version = records[index].streams[0].expected_version;
                 let record = build_update(&pipeline.name, version, "rival".into());
                 let call = rival.start_submission(record.with_version_observed()).await;
@@ -187,7 +217,12 @@ impl Program {
                 tokio::spawn(call.map(move |result| _ = outcome.set(result)));
             }
             let (record, outcome) = (records[index].clone(), (!is_cancelled).then_some(outcome));
-            calls.push((index, Call { record, entry_count_at_start, outcome }));
+            let may_await_stream = match style {
+                Ordered | Isolated => false,
+                Shuffled | Unrelated => index > 0,
+                _ => record.streams[0].expected_version.is_none(),
+            };
+            calls.push((index, Call { record, entry_count_at_start, may_await_stream, outcome }));
             // Outcomes so arrive before, between and after the calls that depend on them.
             if generator.random_ratio(1, 3) {
                 sleep(Duration::from_millis(generator.random_range(0..60))).await;
@@ -206,14 +241,21 @@ impl Program {
         entries
     }
 
-    /// Returns the ledger once each of `calls` has an outcome, or an `after` without an entry.
+    /// Returns the ledger once each of `calls` has an outcome, or an `after` without an entry. One that
+    /// states nothing about its stream may also await another call of that stream with such an `after`.
     async fn await_outcomes(&self, calls: &[&Call]) -> Vec<Entry> {
         loop {
             let is_pending = |it: &&&Call| it.outcome.as_ref().is_some_and(|it| it.get().is_none());
             let pending_calls = Vec::from_iter(calls.iter().filter(is_pending));
             let entries = self.read_entries().await;
             let is_missing = |id| find_entry(&entries, id).is_none();
-            if pending_calls.iter().all(|it| it.record.after.is_some_and(is_missing)) {
+            let is_waiting = |call: &Call| call.record.after.is_some_and(is_missing);
+            let is_behind_waiting = |call: &Call| {
+                let name = &call.record.streams[0].name;
+                call.may_await_stream
+                    && calls.iter().any(|it| it.record.streams[0].name == *name && is_waiting(it))
+            };
+            if pending_calls.iter().all(|it| is_waiting(it) || is_behind_waiting(it)) {
                 return entries;
             }
             sleep(Duration::from_millis(50)).await;
@@ -250,7 +292,10 @@ impl Pipeline {
             let states_content = match style {
                 Style::Batch => is_on_stream,
                 Style::Ordered => true,
-                Style::After => !self.has_faults,
+                Style::After | Style::Unrelated => {
+                    !self.has_faults && (is_on_stream || *style == Style::After)
+                }
+                Style::Unconditional => !self.has_faults && is_on_stream,
                 _ => false,
             };
             let is_stated = |it: &Call| find_record(it).is_some_and(|e| has_content(e, &it.record));
@@ -264,7 +309,8 @@ impl Pipeline {
 
     fn check_outcomes(&self, entries: &[Entry]) -> Result<(), String> {
         for Run { style, calls } in &self.runs {
-            for (index, Call { record, entry_count_at_start, outcome }) in calls.iter().enumerate()
+            for (index, Call { record, entry_count_at_start, outcome, .. }) in
+                calls.iter().enumerate()
             {
                 let Some(outcome) = outcome.as_ref().and_then(|it| it.get()) else { continue };
                 let entry = find_entry(entries, record.request_id);
@@ -276,7 +322,13 @@ impl Pipeline {
                 let is_unstated = *style == Style::Unstated
                     && index > 0
                     && record.streams[0].expected_version.is_some();
+                let source = record.after.and_then(|id| find_entry(entries, id));
+                let is_behind_filler = *style == Style::Isolated
+                    && source.is_some_and(|it| it.request.iter_updates().next().is_none());
                 let is_true = match outcome {
+                    Err(Error::VersionSource(_)) if is_behind_filler => {
+                        !(is_last && entry.is_some())
+                    }
                     Err(Error::VersionSource(_)) => is_unstated && !(is_last && entry.is_some()),
                     _ if is_unstated => false,
                     Ok(it) => is_entry(it, true) && it.entry.request.get_rejection().is_none(),
@@ -306,7 +358,11 @@ async fn check_program(seed: u64) {
     let signer = Arc::new(UnreliableSigner { key, generator: StdRng::seed_from_u64(!seed).into() });
     let shared_client =
         Client::new(cluster.consortium.clone(), signer.clone(), build_config()).unwrap();
-    let program = Program { rival: cluster.create_client(1), cluster, signer, shared_client };
+    let document = Record::new(EntryKind::PaymentRelease, "document", "document");
+    let document_id = document.request_id;
+    wait_for(shared_client.submit(document)).await.unwrap();
+    let program =
+        Program { rival: cluster.create_client(1), cluster, signer, shared_client, document_id };
     let pipelines = (0..PIPELINE_COUNT)
         .map(|index| program.run_pipeline(index, StdRng::seed_from_u64(generator.random())));
     let pipelines = wait_for(join_all(pipelines)).await;

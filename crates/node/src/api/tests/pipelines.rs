@@ -116,10 +116,13 @@ async fn an_invalid_update_fails_the_later_ones_of_its_batch_and_no_other_call()
     let (client, [first, second]) = (cluster.create_client(0), build_pipeline("title"));
     let first = first.clone().with_after(first.request_id);
     assert_outcomes(&submit_batch(&client, &[first, second]).await, "After PredecessorFailed");
-    let unconditional = build_record(&[]).with_stream(StreamUpdate::new("title"));
+    // An append states nothing, so it may be the third update of that pipeline.
+    assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "PredecessorFailed");
+    let unconditional = build_append("other");
     let records =
         [invalidate_record(&unconditional), unconditional.with_request_id(RequestId::generate())];
     assert_outcomes(&submit_in_turn(&client, &records).await, "Invalid Ok");
+    wait_for(client.submit(build_append("title").with_version_observed())).await.unwrap();
 }
 
 #[tokio::test]
@@ -247,4 +250,130 @@ async fn a_pipeline_is_sent_without_waiting_for_any_outcome() {
     wait_until(|| cluster.get_lane_request_counts().iter().sum::<usize>() == 40).await;
     cluster.is_stalled.store(false, Ordering::Relaxed);
     assert!(wait_for(join_all(submissions)).await.iter().all(Result::is_ok));
+}
+
+fn build_append(name: &str) -> Record {
+    build_record(&[]).with_stream(StreamUpdate::new(name))
+}
+
+#[tokio::test]
+async fn an_update_that_states_nothing_about_its_stream_fails_with_the_preceding_call() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    for is_awaited in [false, true] {
+        let (document, other) = (build_record(&[]), format!("other-{is_awaited}"));
+        let other_creation = build_record(&[(&other, 0)]);
+        let records = [
+            document.clone(),
+            build_record(&[("title", 0)]),
+            other_creation.clone(),
+            build_record(&[("title", 1)]).with_after(document.request_id),
+            build_record(&[("title", 1), (&other, 1)]).with_after(other_creation.request_id),
+            build_append("title"),
+            build_append("title"),
+        ];
+        let client = cluster.create_client(0);
+        let outcomes = match is_awaited {
+            true => submit_in_turn(&client, &records).await,
+            false => submit_all(&client, &records).await,
+        };
+        assert_outcomes(&outcomes[..3], "Ok StreamRejected Ok");
+        assert_outcomes(&outcomes[3..], &["PredecessorFailed"; 4].join(" "));
+        assert_outcomes(&submit_in_turn(&client, &records[5..6]).await, "PredecessorFailed");
+    }
+    assert_eq!(wait_for(cluster.create_client(0).get_stream("title")).await.unwrap().version, 1);
+}
+
+#[tokio::test]
+async fn a_failure_outlasts_other_updates_and_reads_until_a_version_is_observed() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, [first, second]) = (cluster.create_client(0), add_afters(build_pipeline("title")));
+    let submit_row = async |row| client.start_row_submission(row, false, false).await?.await;
+    assert_outcomes(&submit_in_turn(&client, &[first]).await, "StreamRejected");
+    assert_outcomes(&[wait_for(submit_row(build_record(&[("title", 0)]))).await], "StreamRejected");
+    wait_for(client.get_stream("title")).await.unwrap();
+    // These rows cause a pruning.
+    let build_row = |index: usize| Record {
+        trade_id: format!("row-{index}"),
+        ..build_append(&format!("row-{index}"))
+    };
+    let outcomes = wait_for(join_all((0..1100).map(build_row).map(&submit_row))).await;
+    assert!(outcomes.iter().all(Result::is_ok));
+    let row = Record { trade_id: "LC-2".into(), ..build_record(&[("title", 1)]) };
+    assert_outcomes(&[wait_for(submit_row(row)).await], "PredecessorFailed");
+    let observed = build_append("title").with_version_observed();
+    let records = [build_append("title"), second, observed, build_append("title")];
+    assert_outcomes(
+        &submit_in_turn(&client, &records).await,
+        "PredecessorFailed PredecessorFailed Ok Ok",
+    );
+}
+
+#[tokio::test]
+async fn updates_without_an_expected_version_keep_their_order_and_pass_a_rejected_one() {
+    let cluster = Cluster::start().await;
+    let (client, rival) = (cluster.create_client(0), cluster.create_client(1));
+    wait_for(rival.submit(build_append("title"))).await.unwrap();
+    assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "StreamRejected");
+    create_rival_stream(&cluster, "title").await;
+    let outcomes = submit_all(&client, &[(); 8].map(|()| build_append("title"))).await;
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position).is_sorted());
+}
+
+#[tokio::test]
+async fn no_update_waits_for_one_whose_after_leads_to_it() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    for order in [[2, 1, 0], [2, 0, 1], [1, 2, 0], [1, 0, 2], [0, 2, 1]] {
+        let records = add_afters(build_pipeline::<3>(&format!("batch-{order:?}")));
+        assert_outcomes(
+            &submit_batch(&client, &order.map(|it| records[it].clone())).await,
+            "Ok Ok Ok",
+        );
+        let records = add_afters([(); 3].map(|()| build_append(&format!("appends-{order:?}"))));
+        assert_outcomes(
+            &submit_all(&client, &order.map(|it| records[it].clone())).await,
+            "Ok Ok Ok",
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_skipped_update_is_no_source_of_a_version() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, [first, second]) = (create_ordered_client(&cluster), build_pipeline("title"));
+    wait_for(client.submit(first.clone())).await.unwrap_err();
+    client.skip_failed_records(&[first.request_id]);
+    let records = [second.clone(), second.with_version_observed(), build_record(&[("title", 2)])];
+    assert_outcomes(&submit_in_turn(&client, &records).await, "VersionSource Ok Ok");
+}
+
+#[tokio::test]
+async fn an_isolated_update_needs_an_after_that_updates_its_stream() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, document) = (cluster.create_client(0), build_record(&[("other", 0)]));
+    let update = build_record(&[("title", 1)]).with_after(document.request_id);
+    let calls = [update.clone(), document].map(|it| client.submit_isolated(it));
+    assert_outcomes(&wait_for(join_all(calls)).await, "VersionSource Ok");
+    // A retry returns the outcome of its id.
+    for record in [update.clone().with_version_observed(), update] {
+        wait_for(client.submit_isolated(record)).await.unwrap();
+    }
+}
+
+/// The earlier call's `after` may lead to the later one, which therefore does not wait for it.
+#[tokio::test]
+#[should_panic(expected = "the later update has passed")]
+async fn an_update_without_an_expected_version_awaits_one_with_an_unrelated_after() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    let first =
+        build_record(&[("title", 7)]).with_version_observed().with_after(document.request_id);
+    let outcomes = submit_all(&client, &[first, build_append("title"), document]).await;
+    assert_outcomes(&outcomes[..1], "StreamRejected");
+    assert!(outcomes[1].is_err(), "the later update has passed");
 }

@@ -290,7 +290,7 @@ async fn a_retry_behind_a_failure_returns_its_outcome_in_every_mode() {
             "{outcomes:?}"
         );
     }
-    assert_eq!(ordered.get_failed_request_ids().first(), Some(&records[1].request_id));
+    assert_eq!(ordered.get_failed_request_ids(), [1, 3, 4, 5].map(|it| records[it].request_id));
 }
 
 #[tokio::test]
