@@ -14,16 +14,12 @@ pub fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Durat
     nodes.iter().try_for_each(|&node| script.set_disk_faults(node, faults))
 }
 
-/// Commits three requests in turn, each within `timeout`. Each is submitted once, so it first waits
-/// within that time until `node` admits requests (D5).
+/// Commits three requests in turn, each within `timeout`.
 fn commit_requests(script: &mut Script, node: NodeId, timeout: Duration) -> Outcome {
     for _ in 0..3 {
-        let deadline = script.get_now() + timeout;
-        script.try_run_until(timeout, |it| it.get_status(node).unwrap().refusal.is_none())?;
         let key = script.submit_new_request(node).get_key();
-        let remaining = deadline.saturating_sub(script.get_now());
         let is_committed =
-            script.try_run_until(remaining, |it| it.find_position(node, &key).is_some())?;
+            script.try_run_until(timeout, |it| it.find_position(node, &key).is_some())?;
         assert!(is_committed, "a request takes over {timeout:?}");
     }
     Ok(())
