@@ -156,7 +156,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [The model check of abort, handover and seal](model-check.md)
 - [Mutation test of the protocol rules](mutation-test.md)
 - [The independent promise check](promise-check.md)
-- [Tests that had been loosened](restored-tests.md)
+- [Tests that had been loosened](restored-tests.md), and [those of release 0.4.0](restored-tests-0.5.md)
 - [The simulator's design, and whether it finds bugs](simulator.md)
 - [What the simulator found in the first core](simulator-findings.md)
 - [The soak workload and its trend](soak.md)
