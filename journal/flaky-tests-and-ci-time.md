@@ -36,3 +36,8 @@ CI took 15 to 18 minutes on 32 threads, mostly in waiting for timers, one cluste
 | Simulations, crates, clients, installation | In sequence | In parallel from 16 threads | Simulations and the release build run at the lowest priority |
 
 The installation test adds a release build. With built dependencies the whole test took 223 s. On two cores every step still runs alone, so CI takes longer there.
+
+## A liar that was never asked
+
+`an_omitted_version_is_returned_and_becomes_evidence` failed in 27 of 600 contended runs. Its reader leaves the lying home validator if that is not among the first quorum to confirm the head,
+so nobody lied. The test now repeats the read until the liar has served a search, and then requires the evidence.

@@ -17,10 +17,11 @@ step timeout's margin, all measurements come from the voters with the q lowest s
 
 **Tests.** `quorum_commits_if_one_disk_and_another_link_are_slow` and `quorum_commits_if_one_builder_and_another_disk_or_link_are_slow` fail without the fix.
 
-**A changed test.** With the first version of the fix, `validators_whose_builds_are_all_slow_commit_after_idle_periods` failed in two seeds. Its trace shows no stall: the script submitted
-its request once, at an instant at which that validator was one build behind and refused it as `NotReady`. `commit_requests` now waits until the validator admits, within the same timeout.
+**A misleading failure.** With the first version of the fix, `validators_whose_builds_are_all_slow_commit_after_idle_periods` failed in two seeds. Its trace shows no stall: the script submitted
+its request once, at an instant at which that validator was one build behind and refused it as `NotReady`. The final fix passes that test as it was, so it is unchanged.
 
 **What remains.** With a disk of 1.5 s and a link of 8 s, most requests take 4.5 to 6 s, but single ones take 12 to 18 s. With 0.7 s and 1 s, some take over 4.2 s. The cause is not traced; a guess is that the validator with
-the slow link still leads terms. `slower_of_a_slow_disk_and_a_slow_link_delays_no_request` is the expected failure. The backoff of timeouts keeps its cap.
+the slow link still leads terms. `slower_of_a_slow_disk_and_a_slow_link_delays_no_request` is the expected failure. On real processes beside other load, the first workload certified all 391 requests, with a gap of 24 s,
+and four other combinations stalled for 8 to 18 s. The backoff of timeouts keeps its cap.
 
 **Cost.** None was measured. In 11 of 12 seeds of that test with colluders the highest latency is unchanged, and in one it is lower.

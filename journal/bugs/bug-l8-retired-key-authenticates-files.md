@@ -51,3 +51,6 @@ stop that would have to wait over 10 s for it, costs a rebuild of the indexes at
 was lost, and with two such validators nothing committed. `storage-secret` now keeps the replaced secret while the log is absent or records a state loss, and each start or recovery converts what it finds
 (`vote_log_that_returns_after_a_rotation_is_intact`). Until then the retired key can forge a vote log of that validator. Postponing the move of the key instead would have blocked the
 next rotation's `next-validator.key`, and refusing the start would have made a real loss manual.
+
+**A second regression.** The conversion wrote by path, so a volume that was mounted within its 10 ms lost its log. It now pins the directory, and keeps the secret if that is replaced.
+`volume_that_is_mounted_during_a_key_rotation_is_unchanged` passes a pinned disk to the conversion, so it cannot run on the earlier code; the real race showed in 3 of 5 runs.

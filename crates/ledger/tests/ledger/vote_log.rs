@@ -226,13 +226,13 @@ fn edits_with_recomputed_checksums_lose_the_log() {
 #[test]
 fn change_of_the_key_is_atomic_through_a_crash_at_every_operation() {
     let next_key = KEY.derive_key("next", &());
-    for (operation_count, seed) in (0..12).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+    for (operation_count, seed) in (0..15).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
         let (disk, mut log) = create_log(2);
         log.rotate([build_record(2)]).unwrap();
         let records = UnauthenticatedLog::read(disk.clone(), Path::new(DIRECTORY));
         disk.set_operation_limit(Some(operation_count));
         let is_complete = log.rewrite_records(&next_key, records.unwrap().unwrap().records).is_ok();
-        assert!(is_complete || operation_count < 11);
+        assert!(is_complete || operation_count < 14);
         disk.lose_power(seed);
         let is_intact = [KEY, &next_key].map(|key| {
             VoteLog::open(disk.clone(), Path::new(DIRECTORY), key).unwrap().1

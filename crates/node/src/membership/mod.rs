@@ -12,7 +12,7 @@
 //! | The registry awaits this validator's Match | If it could vote, it re-reads its ledger and submits the Match |
 //! | The ledger reaches a set of a later protocol | It is a follower until it executes its staged binary |
 
-pub mod damage_reporter;
+mod damage_reporter;
 mod follower;
 pub mod governance_submitter;
 mod ledger_match;

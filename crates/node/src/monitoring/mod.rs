@@ -26,7 +26,7 @@ use tokio::sync::oneshot;
 pub use self::http_server::serve_plain_http;
 use crate::api::Api;
 use crate::common::progress::ProgressProbes;
-use crate::membership::damage_reporter::DamageReporter;
+use crate::storage::damage_history::DamageReporter;
 
 const DEFAULT_PORT: u16 = 7300;
 

@@ -18,7 +18,7 @@ use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_check::check_retired_key;
 use crate::storage::key_replacement::move_next_key;
-use crate::storage::log_recovery::{UPGRADE_FILE, create_log, may_be_substitute, replace_log_key};
+use crate::storage::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
 use crate::storage::state_replacement::complete_replacement;
 use crate::storage::storage_secret::{KeyReplacer, SecretFile, WrappingKeys};
 use crate::storage::volumes::{
@@ -293,13 +293,14 @@ impl DataDirectory {
         key: &StorageKey,
         next_key: &StorageKey,
     ) -> Result<bool> {
-        replace_log_key(&self.path, committee, key, next_key, &self.guard.vote_tracker)?;
+        let is_final_log =
+            replace_log_key(&self.path, committee, key, next_key, &self.guard.vote_tracker)?;
         // The checks report and repair the records that keep the replaced secret.
         let ledger_path = self.path.join(Self::LEDGER_DIRECTORY);
         if let Err(error) = replace_erasure_key(&ledger_path, committee, key, next_key) {
             tracing::warn!(%error, "cannot authenticate the erased certificates with the new secret");
         }
-        Ok(self.config.is_replica || !may_be_substitute(&self.path, committee))
+        Ok(self.config.is_replica || is_final_log)
     }
 
     /// Like [`Self::load_keys`]. At a rotation it calls `replace_key` before the old key is deleted.

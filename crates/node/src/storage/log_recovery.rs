@@ -137,10 +137,11 @@ pub(crate) fn has_earlier_start(
 }
 
 /// Returns whether the log is absent, or records a state loss. It may then stand in for a volume that
-/// is not mounted.
-pub(crate) fn may_be_substitute(data_path: &Path, committee: &Committee) -> bool {
+/// is not mounted. It also returns `true` if a directory of `disk` has been replaced.
+pub(crate) fn may_be_substitute(disk: &Disk, data_path: &Path, committee: &Committee) -> bool {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let Ok(Ok(log)) = UnauthenticatedLog::read(Disk::default(), &path) else { return true };
+    let log = UnauthenticatedLog::read(disk.clone(), &path);
+    let (Ok(Ok(log)), Ok(())) = (log, disk.check_directories()) else { return true };
     match decode_log(log.records, committee) {
         Ok(records) => is_state_lost(&records),
         Err(error) => !matches!(error, LogError::LaterSet(_)),
@@ -153,7 +154,29 @@ pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
 
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
 /// authenticate as it is, so it can be repeated after a crash.
+///
+/// It returns `false` if another log may need `key`: see [`may_be_substitute`]. So it does if a volume is
+/// mounted meanwhile, which then receives no write.
 pub(crate) fn replace_log_key(
+    data_path: &Path,
+    committee: &Committee,
+    key: &StorageKey,
+    next_key: &StorageKey,
+    tracker: &VoteTracker,
+) -> io::Result<bool> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let disk = match Disk::default().pin_directories(&[&path]) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+        result => result?,
+    };
+    match rewrite_log(&disk, data_path, committee, key, next_key, tracker) {
+        Err(error) if disk.check_directories().is_ok() => Err(error),
+        result => Ok(result.is_ok() && !may_be_substitute(&disk, data_path, committee)),
+    }
+}
+
+fn rewrite_log(
+    disk: &Disk,
     data_path: &Path,
     committee: &Committee,
     key: &StorageKey,
@@ -166,11 +189,11 @@ pub(crate) fn replace_log_key(
         if tracker.has_missing_vote(&path)? { Default::default() } else { tracker.clone() };
     let empty_cut = Cut::new(committee.get_size());
     let create_filter = || create_replay_filter(committee, &empty_cut);
-    match VoteLog::open_with_filter(Disk::default(), &path, key, create_filter)? {
+    match VoteLog::open_with_filter(disk.clone(), &path, key, create_filter)? {
         (mut log, Recovery::Records(payloads)) => {
             // A start without the ledger must know the set that has made `next_key` current.
             if committee.get_number() > 0 {
-                store_committee(&Disk::default(), &path, Arc::new(committee.clone()))?;
+                store_committee(disk, &path, Arc::new(committee.clone()))?;
             }
             log.track_votes(tracker, |_| false);
             log.rewrite_records(next_key, payloads)
@@ -288,6 +311,27 @@ mod tests {
         // The new file holds every record that the rotation has loaded.
         let file_bytes = log.get_file_bytes() as usize;
         assert!(file_bytes < PAYLOAD_BYTES, "the rotation loaded {file_bytes} bytes");
+    }
+
+    #[test]
+    fn volume_that_is_mounted_during_a_key_rotation_is_unchanged() {
+        let (committee, directory) =
+            (TestConsortium::new(4, 1).committee, tempfile::tempdir().unwrap());
+        let [key, next_key] = [(); 2].map(|()| StorageKey::generate());
+        let [path, volume_path, hidden_path] =
+            ["vote-log", "volume", "hidden"].map(|name| directory.path().join(name));
+        for path in [&path, &volume_path] {
+            let mut log = VoteLog::create(Disk::default(), path, &key).unwrap();
+            log.rotate([Record::State(StateRecord::Started(7)).encode()]).unwrap();
+        }
+        let disk = Disk::default().pin_directories(&[&path]).unwrap();
+        std::fs::rename(&path, hidden_path).unwrap();
+        std::fs::rename(volume_path, &path).unwrap();
+        let tracker = VoteTracker::default();
+        _ = rewrite_log(&disk, directory.path(), &committee, &key, &next_key, &tracker);
+        assert!(may_be_substitute(&disk, directory.path(), &committee));
+        let (_, recovery) = VoteLog::open(Disk::default(), &path, &key).unwrap();
+        assert!(matches!(recovery, Recovery::Records(records) if records.len() == 1));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The data directory, and the threads that write the ledger and the vote log.
 
+pub mod damage_history;
 pub mod data_directory;
 pub mod directory_guard;
 pub mod directory_lock;

@@ -7,7 +7,7 @@ use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource};
 use kiravale_types::Header;
 
 use crate::DataDirectory;
-use crate::membership::damage_reporter::DamageReporter;
+use crate::storage::damage_history::DamageReporter;
 use crate::storage::key_check::has_log_file;
 use crate::storage::log_recovery::has_earlier_start;
 

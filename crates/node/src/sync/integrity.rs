@@ -446,19 +446,11 @@ fn compute_default_rate(byte_count: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use kiravale_types::ChainState;
-    use kiravale_types::fixtures::TestConsortium;
-
     use super::*;
-    use crate::membership::build_follower_status;
 
     #[test]
     fn queued_check_of_a_replaced_core_is_not_performed_for_its_successor() {
-        let committee = TestConsortium::new(4, 0).committee;
-        let core = CoreHandle::new(build_follower_status(
-            &ChainState::new_genesis(&committee),
-            &committee,
-        ));
+        let core = CoreHandle::new(Default::default());
         let (checks, request) = (CheckQueue::new(), CheckRequest { reread_number: 1 });
         checks.push((core.get_generation(), request));
         assert_eq!(take_check_request(&checks, &core), Some((0, request)));

@@ -21,9 +21,9 @@ use crate::common::clock::WallClock;
 #[cfg(feature = "fault-injection")]
 use crate::common::faults::FaultSettings;
 use crate::common::process_limits::get_open_file_limit;
-use crate::membership::damage_reporter::DamageReporter;
 use crate::membership::staging::ActivationHandler;
 use crate::monitoring::{Monitor, MonitoringServer};
+use crate::storage::damage_history::DamageReporter;
 
 /// The time between a disk failure and each attempt to recover from it.
 const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);

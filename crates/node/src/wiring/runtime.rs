@@ -100,10 +100,13 @@ impl NodeRuntime {
         ensure!(!environment.faults.borrow().fails_set_changes, "fails_set_changes is set");
         update_keys(&environment.directory, &committee, &mut self.keys, &mut |key, next_key| {
             let Environment { directory, disk, .. } = environment;
-            if is_at_seal && self.log_worker.is_some() {
+            let is_final_log = if is_at_seal && self.log_worker.is_some() {
                 // A start without the ledger must know the set that has made `next_key` current.
                 store_log_committee(disk, directory, &committee)?;
                 services.log_queue.replace_key(next_key, &services.core)?;
+                // The log of a voting core has no state loss, so the set change need not wait for its read.
+                services.core.get_status().phase == Phase::Voting
+                    || !may_be_substitute(disk, &directory.path, &committee)
             } else {
                 self.log_worker = None;
                 replace_log_key(
@@ -112,13 +115,11 @@ impl NodeRuntime {
                     key,
                     next_key,
                     &directory.guard.vote_tracker,
-                )?;
-            }
+                )?
+            };
             reader.get_syncer().replace_key(next_key)?;
             services.integrity.trade_index.replace_key(next_key)?;
-            // The log of a voting core has no state loss, so the set change need not wait for its read.
-            let is_voting = services.core.get_status().phase == Phase::Voting;
-            Ok(is_voting || !may_be_substitute(&directory.path, &committee))
+            Ok(is_final_log)
         })?;
         let keys = &self.keys;
         services.verification_pool.set_committee(committee.clone());

@@ -18,7 +18,7 @@ use crate::api::FalseHistorySettings;
 #[derive(Default)]
 pub struct Archive {
     pub evidence: Mutex<Vec<Evidence>>,
-    receipts: Mutex<Vec<SignedReceipt>>,
+    pub receipts: Mutex<Vec<SignedReceipt>>,
 }
 
 impl ReadObserver for Archive {

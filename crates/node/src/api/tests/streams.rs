@@ -172,10 +172,24 @@ async fn an_omitted_version_is_returned_and_becomes_evidence() {
     wait_for(cluster.create_client(1).submit(build_record(&[("title", 0)]))).await.unwrap();
     let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
     cluster.validators[0].api.set_false_history(Some(settings));
-    let (auditor, archive) = create_auditor(&cluster);
-    let (status, proof) = wait_for(auditor.prove_stream("title")).await.unwrap();
-    assert_eq!(status.version, 1);
-    proof.verify(&cluster.fixture.committee).unwrap();
+    let liar_key = cluster.fixture.validator_keys[0].get_public_key();
+    let is_liars_search = |it: &kiravale_types::receipt::SignedReceipt| {
+        it.signer == liar_key
+            && matches!(it.body.content, kiravale_types::receipt::ServedContent::Search(_))
+    };
+    // A reader leaves its home validator if that is not among the first quorum to confirm the head.
+    let archive = wait_for(async {
+        loop {
+            let (auditor, archive) = create_auditor(&cluster);
+            let (status, proof) = auditor.prove_stream("title").await.unwrap();
+            assert_eq!(status.version, 1);
+            proof.verify(&cluster.fixture.committee).unwrap();
+            if archive.receipts.lock().iter().any(is_liars_search) {
+                return archive;
+            }
+        }
+    })
+    .await;
     let evidence = archive.evidence.lock().remove(0);
     assert_eq!(evidence.verify(&cluster.fixture.committee).unwrap().name, "member-0");
 }

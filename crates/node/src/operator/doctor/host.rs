@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 
 use super::{Severity, Subject};
 use crate::DataDirectory;
-use crate::membership::damage_reporter::DamageHistory;
+use crate::storage::damage_history::DamageHistory;
 use crate::storage::data_directory::{UNMOVED_KEY_ADVICE, read_next_key};
 use crate::storage::volumes::{list_state_directories, measure_disk_spaces};
 use crate::wiring::listeners::bind_listeners;
