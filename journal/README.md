@@ -138,6 +138,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Release 0.4 on separate machines](separate-machines-0.4.md)
 - [Batch verification of client signatures](signature-verification.md)
 - [Where the main job's milliseconds went, and routing by slack](slack.md)
+- [What the fixes of release 0.5.0 cost](cost-of-the-fixes-0.5.md)
 - [A stage trace in the product](stage-trace.md)
 - [Faults at peak load, 100 validators and 1,000 machines](thousand-machines.md)
 - [Threading model](threading-model.md)

@@ -1,15 +1,17 @@
 """Which keys open a record: docs/confidentiality.md, and the runbook for a stolen key."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 from uuid import uuid4
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.faulty_api import ResponseEditor, edit_responses
 from system_tests.gateway import OPENAPI, Gateway
-from system_tests.support import REPOSITORY, Devnet, wait_until
+from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet, pause_processes, wait_until
 from system_tests.test_confidentiality import SUBMIT, export_rows, get_position, register_key
 
 PIN = "83915274"
@@ -207,3 +209,35 @@ def test_no_error_prints_the_pin_of_a_misplaced_uri(devnet: Devnet) -> None:
         message = devnet.run_failing_command(*command.split(), expected_code=code)
         assert "PKCS#11 URI" in message and PIN not in message
     assert PIN not in devnet.run_script(f"KIRAVALE_KEY='{URI}' kiravale get --help")
+
+
+@mark_open_bug("K925")
+def test_a_stopped_record_does_not_delay_another_certificate(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    sender_key = register_key(devnet, 0)
+    register_auditor_key(devnet, "auditor-0")
+    record = {"kind": "payment_release", "trade_id": "LC-1", "recipients": ["auditor-0"]}
+
+    def submit_record(key: str, after: str) -> int:
+        body = record | {"payload": key, "after": after}
+        return gateway.call_route("/v1/records", body, "POST", idempotency_key=key)[0]
+
+    with (
+        ThreadPoolExecutor() as pool,
+        Gateway(devnet, sender_key) as replica,
+        Gateway(devnet, sender_key, f"--timeout-s={TIMEOUT_S}") as gateway,
+    ):
+        try:
+            for count, key in enumerate(["waiting", "recorded"], 1):
+                call = pool.submit(submit_record, key, f"before {key}")
+                wait_until(lambda: gateway.get_usage("pending_records") == count)  # noqa: B023
+                time.sleep(1)
+            with pause_processes(gateway.process.pid):
+                replica.submit_record("before recorded", is_plain=True)
+                replica.submit_record("recorded", recipients=["auditor-0"], after="before recorded")
+                pass_action(devnet, "propose", "remove-auditor", "auditor-0")
+            require_promise(wait([call], 10).done, "the recorded request has no answer")
+            assert call.result() == 200
+        finally:
+            gateway.kill_process()
+            gateway.start_process()

@@ -14,6 +14,7 @@ from typing import Any
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_set_changes import reserve_address
 from system_tests.upgrade_cluster import MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
@@ -217,3 +218,14 @@ def test_released_command_works_on_a_new_ledger(released_executable: Path, devne
 @pytest.mark.skipif(not RELEASED_PYTHON, reason="KIRAVALE_RELEASED_PYTHON is not set")
 def test_released_sdk_works_on_a_new_ledger(devnet: Devnet) -> None:
     check_released_sdk(devnet, "sdk")
+
+
+@mark_open_bug("K926")
+def test_the_released_binary_refuses_to_write_a_ledger_of_protocol_5(
+    released_executable: Path, new_devnet: Devnet
+) -> None:
+    new_devnet.wait_until_voting(3)
+    path = new_devnet.stop_devnet_validator(3)
+    command = [str(released_executable), "replace-storage-secret", f"--data-directory={path}"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    require_promise(result.returncode != 0, result.stdout)

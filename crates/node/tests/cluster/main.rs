@@ -8,6 +8,7 @@ mod fixture;
 mod refused_starts;
 #[cfg(feature = "fault-injection")]
 mod secret_replacement;
+#[cfg(feature = "fault-injection")]
 mod set_change;
 mod storage;
 
