@@ -27,8 +27,19 @@ another stream (K915), if it had no expected version (K916), or if an ordered cl
 **Cost.** Separate updates of one stream without a statement take one round trip each. After a failed conditional update, an append needs `version_observed`, also if the caller
 has read that error. At the gateway, an update with `after` takes a look-up, and up to 1 s more if it arrives before its predecessor is recorded. A client keeps two more maps of at most 131,072 entries.
 
-**Still open.**
+**Second attempt.** A model-made test of that fix found two more cases, both regressions from release 0.4.0.
 
+| Case | Fix | Test, which fails without it |
+|---|---|---|
+| `after` named an older update of the stream, such as its creation | Only an update that makes the expected version is a statement. The gateway refuses one that makes a lower version | `an_older_update_is_no_source_of_a_version`, `an_isolated_update_needs_an_after_that_makes_its_version` |
+| An append passed a refused update while that was pending, and so the rejected creation before it | The search continues behind a refused update, as it did behind a completed one | `an_append_behind_a_refused_update_awaits_the_call_before_that_one` |
+
+**Still open.** The rules have again grown by cases. The common cause is that a call's result does not always imply those of its predecessors.
+
+- The gateway does not know which version an update without an expected version has made, so it accepts that as any version's source.
+- An SDK client that has no earlier update of the stream accepts any `after`.
+- By reading: an append passes a cancelled pending append, and with it that one's predecessor.
+- An ordered Python client that skips an unsent update keeps that stream as a source: see [K920](bug-k920-unsent-changed-update.md).
 - An update without an expected version does not wait for a pending one, other than a creation, whose `after` names no update of its client: that `after` may lead to the later call.
   The expected failure is `an_update_without_an_expected_version_awaits_one_with_an_unrelated_after`.
 - The gateway has no order of calls, so it cannot refuse an update without an expected version behind a failure.

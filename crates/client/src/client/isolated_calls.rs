@@ -4,7 +4,7 @@ use std::slice;
 use std::time::Duration;
 
 use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
-use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
+use kiravale_types::{CommitCertificate, Request, RequestId, StreamVersion, Timestamp};
 use tokio::time::sleep;
 
 use super::{Client, Record};
@@ -18,7 +18,7 @@ const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(20);
 impl Client {
     /// Like [`Client::submit`], for a service whose callers share a client. Outside ordered mode, no other
     /// call affects the outcome: `after` names only an id in the ledger. Without `version_observed`, that
-    /// record must update each stream whose expected version is above 0.
+    /// record must update each stream whose expected version is above 0, and make no lower version.
     pub async fn submit_isolated(&self, record: Record) -> Result<CommitCertificate, Error> {
         if self.get_identity().config.is_ordered {
             return self.submit(record).await;
@@ -55,13 +55,19 @@ impl Client {
                 tokio::join!(find_entry(after), find_entry(record.request_id));
             match (source?, own_entry?) {
                 (Some(source), None) if source.get_rejection().is_none() => {
-                    let streams = Vec::from_iter(source.iter_updates().map(get_stream));
                     let (committee, key) =
                         (self.get_consortium().get_committee(), request.get_key());
                     for update in record.streams.iter().filter(|it| it.expected_version > Some(0)) {
                         let resolved =
                             StreamUpdate::resolve_all(slice::from_ref(update), &committee, &key)?;
-                        if !streams.contains(&get_stream(resolved[0])) {
+                        let is_source = |it: EnvelopeUpdate| {
+                            let is_current = |version: StreamVersion| {
+                                update.expected_version <= Some(version.0.saturating_add(1))
+                            };
+                            get_stream(it) == get_stream(resolved[0])
+                                && it.expected_version.is_none_or(is_current)
+                        };
+                        if !source.iter_updates().any(is_source) {
                             return Err(Error::VersionSource(update.name.clone()));
                         }
                     }

@@ -51,6 +51,8 @@ struct Entry {
     revision: u64,
     /// The number of the last entry that was linked to this one.
     successor: Option<u64>,
+    /// Whether `dependency` is the `after` of its record.
+    has_own_after: bool,
     /// Whether `dependency` derives from a random label.
     has_unique_after: bool,
     /// Whether a look-up has found its id. No later entry is then linked to it.
@@ -167,6 +169,7 @@ impl Chain {
             dependency,
             revision: 0,
             successor: None,
+            has_own_after: after.is_some(),
             has_unique_after: self.has_updates && after.is_none(),
             is_recorded: false,
             signed: None,
@@ -194,7 +197,10 @@ impl Chain {
             return Dependency { after: recorded_id, hint: None };
         };
         // Any copy of the predecessor satisfies its plain id. That suffices only if nothing precedes it.
-        if earlier.next().is_none() && !predecessor.request_id.is_label() {
+        if earlier.next().is_none()
+            && !predecessor.has_own_after
+            && !predecessor.request_id.is_label()
+        {
             return Dependency { after: Some(predecessor.request_id), hint: None };
         }
         predecessor.link_successor(number)
@@ -344,4 +350,22 @@ fn generate_label() -> RequestId {
     // A link has another value in this byte.
     bytes[9] = 0;
     RequestId::new_label(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::EntryKind;
+
+    use super::*;
+
+    /// The plain id would also match a copy of the predecessor without its `after`.
+    #[test]
+    fn the_successor_of_a_row_with_its_own_after_is_linked_to_that_copy() {
+        let (mut chain, after) = (Chain::default(), Some(RequestId::generate()));
+        let [first, second] = [(); 2].map(|()| Record::new(EntryKind::PaymentRelease, "LC-1", "x"));
+        chain.push_entry(1, &first, after, false, oneshot::channel().0);
+        chain.push_entry(2, &second, None, false, oneshot::channel().0);
+        let link = RequestId::new_link(first.request_id, after);
+        assert_eq!(chain.get_dependency(2).unwrap().after, Some(link));
+    }
 }

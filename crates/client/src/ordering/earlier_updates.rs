@@ -29,10 +29,17 @@ pub(super) struct EarlierUpdate {
     previous_id: Option<RequestId>,
 }
 
+impl EarlierUpdate {
+    /// Returns whether it is refused for lack of a source, and so awaits no call before it.
+    pub fn is_refused(&self) -> bool {
+        self.expected_version.is_some() && !self.is_conditional
+    }
+}
+
 impl EarlierUpdates {
-    /// Returns whether a call with `request_id` has updated the stream `name`.
-    pub fn contains_update(&self, name: &str, request_id: RequestId) -> bool {
-        self.updates.get_value(&(self.name_hasher.hash_one(name), request_id)).is_some()
+    /// Returns the update of the stream `name` by a call with `request_id`.
+    pub fn find_update(&self, name: &str, request_id: RequestId) -> Option<EarlierUpdate> {
+        self.updates.get_value(&(self.name_hasher.hash_one(name), request_id))
     }
 
     /// Iterates over the calls that can precede `update` of the record `request_id`, from the latest.

@@ -13,7 +13,7 @@ use kiravale_types::stream::StreamUpdate;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::earlier_updates::EarlierUpdates;
+use super::earlier_updates::{EarlierUpdate, EarlierUpdates};
 use super::recent_map::RecentMap;
 use super::{ChainKey, Chains};
 use crate::outcome::Outcome;
@@ -271,44 +271,57 @@ impl UpdateIndex {
                     !(record.version_observed || has_base(it) || self.has_source_call(record, it))
                 });
                 predecessors.0.extend(
-                    unstated_updates.filter_map(|it| self.find_earlier_call(record, it, chains)),
+                    unstated_updates.flat_map(|it| self.find_earlier_calls(record, it, chains)),
                 );
                 (predecessors, record.check_version_source(has_base))
             }
         }
     }
 
-    /// Returns whether the `after` of `record` names an earlier call that updates the stream of `update`.
-    fn has_source_call(&self, record: &Record, update: &StreamUpdate) -> bool {
-        record.after.is_some_and(|id| self.earlier_updates.contains_update(&update.name, id))
+    /// Returns the earlier update of the stream of `update` that the `after` of `record` names.
+    fn find_after_update(&self, record: &Record, update: &StreamUpdate) -> Option<EarlierUpdate> {
+        self.earlier_updates.find_update(&update.name, record.after?)
     }
 
-    /// Returns the call that precedes `update` of `record` on its stream, unless that is recorded.
-    fn find_earlier_call(
+    /// Returns whether the `after` of `record` names a call that makes the version that `update` expects.
+    fn has_source_call(&self, record: &Record, update: &StreamUpdate) -> bool {
+        self.find_after_update(record, update).is_some_and(|source| {
+            let next_version = source.expected_version.map(|it| it.saturating_add(1));
+            update.expected_version <= next_version
+        })
+    }
+
+    /// Returns the calls that precede `update` of `record` on its stream, unless they are recorded.
+    fn find_earlier_calls(
         &self,
         record: &Record,
         update: &StreamUpdate,
         chains: &Arc<Chains>,
-    ) -> Option<(UpdateCall, Relation)> {
-        let has_version = update.expected_version.is_some();
+    ) -> Vec<(UpdateCall, Relation)> {
+        let (has_version, mut calls) = (update.expected_version.is_some(), Vec::new());
         for earlier in self.earlier_updates.iter_updates(record.request_id, update) {
             let is_conditional = has_version || earlier.is_conditional;
             let relation = Relation::Earlier { is_conditional };
             if let Some(call) = self.pending_calls.get(&earlier.request_id) {
                 // Two expected versions show which record comes first.
                 if !call.may_await_later_call || has_version && earlier.expected_version.is_some() {
-                    return Some((call.clone(), relation));
+                    calls.push((call.clone(), relation));
+                    if is_conditional || !earlier.is_refused() {
+                        break;
+                    }
                 }
                 continue;
             }
-            match self.failures.get_value(&earlier.request_id)? {
-                UpdateResult::Rejected | UpdateResult::Undecided if !is_conditional => {}
-                result => {
-                    return Some((build_failed_call(earlier.request_id, result, chains), relation));
+            match self.failures.get_value(&earlier.request_id) {
+                None => break,
+                Some(UpdateResult::Rejected | UpdateResult::Undecided) if !is_conditional => {}
+                Some(result) => {
+                    calls.push((build_failed_call(earlier.request_id, result, chains), relation));
+                    break;
                 }
             }
         }
-        None
+        calls
     }
 
     /// Makes the next update of the stream `name` in ordered mode state its version's source.
@@ -352,7 +365,7 @@ impl UpdateIndex {
         chains: &Arc<Chains>,
     ) -> ResultSender {
         let has_unknown_after = record.after.is_some()
-            && !record.streams.iter().any(|it| self.has_source_call(record, it));
+            && record.streams.iter().all(|it| self.find_after_update(record, it).is_none());
         // No update of a stream precedes its creation, and no row names a later one.
         let may_await_later_call = matches!(scope, Scope::Call(_))
             && record.streams.iter().any(|it| it.expected_version != Some(0))

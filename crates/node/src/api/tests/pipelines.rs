@@ -364,6 +364,39 @@ async fn an_isolated_update_needs_an_after_that_updates_its_stream() {
     }
 }
 
+#[tokio::test]
+async fn an_older_update_is_no_source_of_a_version() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    let creation = StreamUpdate::new("title").with_expected_version(0);
+    let creation = build_record(&[]).with_stream(creation.with_writers(Writers::Anyone));
+    wait_for(client.submit(creation.clone())).await.unwrap();
+    wait_for(cluster.create_client(1).submit(build_append("title"))).await.unwrap();
+    let records = [1, 2].map(|it| build_record(&[("title", it)]).with_after(creation.request_id));
+    assert_outcomes(&submit_all(&client, &records).await, "StreamRejected PredecessorFailed");
+}
+
+#[tokio::test]
+async fn an_isolated_update_needs_an_after_that_makes_its_version() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second, third]) = (cluster.create_client(0), build_pipeline("title"));
+    assert_outcomes(&submit_batch(&client, &[first.clone(), second.clone()]).await, "Ok Ok");
+    for (source, expected) in [(first, "VersionSource"), (second, "Ok")] {
+        let call = client.submit_isolated(third.clone().with_after(source.request_id));
+        assert_outcomes(&[wait_for(call).await], expected);
+    }
+}
+
+#[tokio::test]
+async fn an_append_behind_a_refused_update_awaits_the_call_before_that_one() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let [first, second] = build_pipeline("title");
+    let records = [first, second, build_append("title")];
+    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    assert_outcomes(&outcomes, "StreamRejected VersionSource PredecessorFailed");
+}
+
 /// The earlier call's `after` may lead to the later one, which therefore does not wait for it.
 #[tokio::test]
 #[should_panic(expected = "the later update has passed")]
