@@ -87,7 +87,7 @@ fn accepts_derived_secret(data_path: &Path, committee: &Committee, keys: Wrappin
 }
 
 /// Returns whether the directory of the vote log holds a file of records.
-pub(super) fn has_log_file(data_path: &Path) -> bool {
+fn has_log_file(data_path: &Path) -> bool {
     let names = Disk::default().list_files(&data_path.join(DataDirectory::VOTE_LOG_DIRECTORY));
     names.unwrap_or_default().iter().any(|name| name.ends_with(".log"))
 }

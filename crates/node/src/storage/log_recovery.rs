@@ -155,8 +155,8 @@ pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
 /// authenticate as it is, so it can be repeated after a crash.
 ///
-/// It returns `false` if another log may need `key`: see [`may_be_substitute`]. So it does if a volume is
-/// mounted meanwhile, which then receives no write.
+/// It returns `false` if another log may need `key`: see [`may_be_substitute`]. So it does if the log has
+/// a third key, or if a volume is mounted meanwhile, which then receives no write.
 pub(crate) fn replace_log_key(
     data_path: &Path,
     committee: &Committee,
@@ -169,9 +169,13 @@ pub(crate) fn replace_log_key(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
         result => result?,
     };
-    match rewrite_log(&disk, data_path, committee, key, next_key, tracker) {
+    let has_other_key = rewrite_log(&disk, data_path, committee, key, next_key, tracker)
+        .and_then(|()| VoteLog::has_other_key(disk.clone(), &path, next_key));
+    match has_other_key {
         Err(error) if disk.check_directories().is_ok() => Err(error),
-        result => Ok(result.is_ok() && !may_be_substitute(&disk, data_path, committee)),
+        result => {
+            Ok(matches!(result, Ok(false)) && !may_be_substitute(&disk, data_path, committee))
+        }
     }
 }
 
@@ -332,6 +336,23 @@ mod tests {
         assert!(may_be_substitute(&disk, directory.path(), &committee));
         let (_, recovery) = VoteLog::open(Disk::default(), &path, &key).unwrap();
         assert!(matches!(recovery, Recovery::Records(records) if records.len() == 1));
+    }
+
+    #[test]
+    fn log_of_a_third_secret_does_not_complete_a_key_rotation() {
+        let (committee, directory) =
+            (TestConsortium::new(4, 1).committee, tempfile::tempdir().unwrap());
+        let [log_key, key, next_key] = [(); 3].map(|()| StorageKey::generate());
+        let path = directory.path().join(DataDirectory::VOTE_LOG_DIRECTORY);
+        let mut log = VoteLog::create(Disk::default(), &path, &log_key).unwrap();
+        log.rotate([Record::State(StateRecord::Started(7)).encode()]).unwrap();
+        drop(log);
+        let replace_key = |key| {
+            replace_log_key(directory.path(), &committee, key, &next_key, &Default::default())
+        };
+        assert!(!replace_key(&key).unwrap());
+        // The second call repeats the first, as after a crash.
+        assert!(replace_key(&log_key).unwrap() && replace_key(&log_key).unwrap());
     }
 
     #[test]

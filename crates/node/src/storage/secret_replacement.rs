@@ -8,8 +8,7 @@ use kiravale_types::Header;
 
 use crate::DataDirectory;
 use crate::storage::damage_history::DamageReporter;
-use crate::storage::key_check::has_log_file;
-use crate::storage::log_recovery::has_earlier_start;
+use crate::storage::log_recovery::{has_earlier_start, may_be_substitute};
 
 /// Gives the stopped validator of `data_path` a random storage secret, rebuilds its indexes from the
 /// certified blocks, and returns the last of those. A start after an interruption completes the work.
@@ -24,8 +23,8 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     // A log that is only unmounted would be lost with the old secret.
     let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     ensure!(
-        directory.config.is_replica || has_log_file(data_path),
-        "{log_path:?} holds no vote log; mount it or, if it is lost, let the validator rejoin first"
+        directory.config.is_replica || !may_be_substitute(&Disk::default(), data_path, &committee),
+        "{log_path:?} holds no vote log, or a lost one; mount it, or let the validator rejoin first"
     );
     let DamageReporter { log: damage_log, .. } = &DamageReporter::open(Disk::default(), data_path)?;
     let recover_ledger = |key| -> Result<Header> {
@@ -44,12 +43,18 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     };
     // Only the old secret authenticates the durable length, which tells a power loss from damage.
     recover_ledger(keys.storage)?;
+    let mut is_log_converted = false;
     let key =
         directory.secret_file.replace_secret(&committee, &keys.secret, &mut |key, next_key| {
-            // The operator has ruled out another log, and a thief may know `key`.
-            directory.replace_file_keys(&committee, key, next_key).map(|_| true)
+            is_log_converted = directory.replace_file_keys(&committee, key, next_key)?;
+            Ok(is_log_converted)
         })?;
     let header = recover_ledger(key)?;
+    ensure!(
+        is_log_converted,
+        "kept the old storage secret, because {log_path:?} is absent or lost; mount it, or let the \
+         validator rejoin, and repeat the command"
+    );
     ensure!(
         damage_log.get_finding_count() == 0,
         "replaced the storage secret, but found damage in {data_path:?}, whose ledger has {} \

@@ -211,6 +211,19 @@ fn replacement_keeps_the_log_after_a_crash_at_any_step() {
 }
 
 #[test]
+fn replacement_refuses_the_substitute_of_an_unmounted_log() {
+    let test = PendingRotation::new(true);
+    let (path, secret) = (test.directory.path(), test.load_secret().unwrap());
+    let log_path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, _) = VoteLog::open(Disk::default(), &log_path, &secret).unwrap();
+    log.rotate([Record::State(StateRecord::StateLost).encode()]).unwrap();
+    drop(log);
+    let error = replace_storage_secret(path).unwrap_err();
+    assert!(error.to_string().contains("let the validator rejoin first"), "{error}");
+    assert!(test.load_secret().unwrap() == secret);
+}
+
+#[test]
 fn replacement_keeps_a_clock_step_held_back_after_a_crash_at_any_step() {
     const STEP: Duration = Duration::from_secs(86_400);
     let assert_step_held = |test: &PendingRotation| {
