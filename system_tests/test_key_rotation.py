@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import Devnet, wait_until
 from system_tests.test_monitoring import run_doctor
 
@@ -170,3 +171,21 @@ def test_a_replacement_and_a_rotation_each_change_the_storage_secret_and_keep_th
     assert read_format() not in (first_format, rotated_format, second_format)
     assert "Rejoining" not in (devnet.working_directory / "validator.log").read_text()
     assert not (path / "damage.json").exists()
+
+
+@mark_open_bug("K928")
+def test_a_joining_machine_votes_with_its_next_key(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    devnet.stop_devnet_validator(3)
+    devnet.run_script(
+        "kiravale keygen unapproved.key\n"
+        "kiravale init --join --data-directory rebuilt --key unapproved.key\n"
+        """echo 'metrics_listen_address = "127.0.0.1:0"' > rebuilt/config.toml"""
+    )
+    keys = devnet.run_json_command("keygen", "rebuilt/next-validator.key")
+    options = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
+    devnet.pass_proposal(f"propose rotate-validator-key member-3 {options}", [0, 1, 2])
+    pattern = "rotated the validator key|no earlier key of that member"
+    with devnet.start_command(pattern, "run", "--data-directory=rebuilt") as match:
+        require_promise(match[0] == "rotated the validator key", match[0])
+        devnet.wait_until_voting(3)

@@ -165,8 +165,10 @@ def test_an_after_chain_across_the_trades_of_a_large_file_is_recorded(devnet: De
     rows = [build_row(f"K854-{index}") for index in range(2000)]
     for index in range(1000):
         rows.append(build_row(f"K854-chain-{index}", after=rows[-1]["request_id"]))
-    # At one row per resend timer, the chain would outlast `TIMEOUT_S`.
+    started_at = time.monotonic()
     process, results = submit_rows(devnet, rows)
+    # At one row per resend timer, the chain takes 500 s.
+    assert time.monotonic() - started_at < 25
     assert process.returncode == 0, process.stderr
     positions = [it["position"] for it in results[1999:]]
     assert positions == sorted(positions)
@@ -179,7 +181,7 @@ def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) 
     assert submit_rows(devnet, [row], "--timeout-s=900")[0].returncode == 0
     entry = devnet.run_json_command("get", f"--request-id={row['request_id']}")["entry"]
     lifetime_s = entry["request"]["envelope"]["expires_at"] / 1000 - started_at
-    assert lifetime_s >= 900
+    assert 900 <= lifetime_s < 86_400
 
 
 @mark_open_bug("L5")

@@ -77,7 +77,10 @@ async fn queue_stays_bounded_while_commits_pause() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     set_windows(1);
-    assert!(wait_for(join_all(submissions)).await.iter().all(Result::is_ok));
+    let outcomes = wait_for(join_all(submissions)).await;
+    let mut positions = Vec::from_iter(outcomes.into_iter().map(|it| it.unwrap().entry.position.0));
+    positions.sort_unstable();
+    assert!(positions.into_iter().eq(0..100));
 }
 
 /// K894.
