@@ -186,6 +186,23 @@ atexit.register(lambda: print(client.submit(build_record()).entry.request.payloa
         assert run_program(devnet, signer_type, source) == "b'paid'"
 
 
+def test_a_loop_that_closes_before_a_signing_task_starts_causes_no_warning(devnet: Devnet) -> None:
+    source = """
+import gc
+
+client, loop = AsyncClient(consortium, signer), asyncio.new_event_loop()
+call = loop.create_task(client.submit(build_record()))
+call._log_destroy_pending = False
+while len(asyncio.all_tasks(loop)) < 2:
+    loop.stop()
+    loop.run_forever()
+loop.close()
+print(asyncio.run(client.submit(build_record())).entry.request.payload)
+gc.collect()
+"""
+    assert run_program(devnet, "callback", source) == "b'paid'"
+
+
 def test_several_event_loops_share_a_client_or_fail_at_once(
     devnet: Devnet, signer_type: str
 ) -> None:

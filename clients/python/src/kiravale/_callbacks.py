@@ -81,7 +81,16 @@ class CallbackRunner:
     def _start_task(
         self, loop: asyncio.AbstractEventLoop, request_id: int, request: SigningRequest
     ) -> None:
-        task = loop.create_task(self._sign_request(request))
+        async def sign_after_first_step() -> None:
+            await asyncio.sleep(0)
+            await self._sign_request(request)
+
+        # `loop` may close before it runs the task. The next loop then repeats the request, so
+        # Python must report neither a coroutine that never started nor a pending task.
+        coroutine = sign_after_first_step()
+        coroutine.send(None)
+        task = loop.create_task(coroutine)
+        task._log_destroy_pending = False  # type: ignore[attr-defined]
         task.add_done_callback(partial(self._remove_task, request_id, request))
         self._signing_tasks[request_id] = request, task
 

@@ -102,7 +102,8 @@ fn verify_files_offline(release: &str) {
     let workspace = Workspace::new();
     extract_fixture(&workspace, release, &[]);
     for name in list_certificates(&workspace) {
-        workspace.run_command(&format!("verify {name} {GENESIS}"));
+        let expected_code = if name == "certificates/rejection.json" { 5 } else { 0 };
+        workspace.run_command_with_code(&format!("verify {name} {GENESIS}"), expected_code);
     }
     let name = if release == FIRST_RELEASE { "trailing-space" } else { "large-expiry" };
     assert_contains(
