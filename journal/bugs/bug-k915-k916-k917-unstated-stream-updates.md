@@ -33,6 +33,7 @@ has read that error. At the gateway, an update with `after` takes a look-up, and
 |---|---|---|
 | `after` named an older update of the stream, such as its creation | Only an update that makes the expected version is a statement. The gateway refuses one that makes a lower version | `an_older_update_is_no_source_of_a_version`, `an_isolated_update_needs_an_after_that_makes_its_version` |
 | An append passed a refused update while that was pending, and so the rejected creation before it | The search continues behind a refused update, as it did behind a completed one | `an_append_behind_a_refused_update_awaits_the_call_before_that_one` |
+| That change made a retry with an expected version await its own successor, if its `after` named an append | A retry passes the appends behind its first call | `a_retry_does_not_await_the_append_behind_its_first_call` |
 
 **Still open.** The rules have again grown by cases. The common cause is that a call's result does not always imply those of its predecessors.
 

@@ -8,4 +8,6 @@
 
 **Fix.** It uses the rule of a rotation, `may_be_substitute`, before it starts. If the conversion is incomplete, it keeps the old secret and fails.
 
-**Test.** `replacement_refuses_the_substitute_of_an_unmounted_log`, which fails without the fix. The unmount during the command has no test in the project.
+The first attempt started beside a log of another secret, and its second run then dropped the kept secret. Such a log is now refused too.
+
+**Tests.** `replacement_refuses_the_substitute_of_an_unmounted_log` and `replacement_refuses_a_log_of_another_secret`. The unmount during the command has no test in the project.

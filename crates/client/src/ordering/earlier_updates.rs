@@ -56,10 +56,15 @@ impl EarlierUpdates {
             (None, Some(first_call)) => first_call.previous_id,
             _ => self.last_ids.get_value(&key),
         };
+        // The appends behind the first call of a retry may wait for it.
+        let mut is_behind_first_call = version.is_some() && get_update(Some(request_id)).is_some();
         std::iter::successors(get_update(first_id), move |it| get_update(it.previous_id))
             .take(MAX_SEARCH_LENGTH)
             .filter(move |it| {
-                it.request_id != request_id && (version.is_none() || it.expected_version < version)
+                is_behind_first_call &= it.request_id != request_id;
+                it.request_id != request_id
+                    && (version.is_none() || it.expected_version < version)
+                    && !(is_behind_first_call && it.expected_version.is_none())
             })
     }
 

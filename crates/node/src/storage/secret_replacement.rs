@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource};
+use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource, VoteLog};
 use kiravale_types::Header;
 
 use crate::DataDirectory;
@@ -23,7 +23,9 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     // A log that is only unmounted would be lost with the old secret.
     let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     ensure!(
-        directory.config.is_replica || !may_be_substitute(&Disk::default(), data_path, &committee),
+        directory.config.is_replica
+            || !(may_be_substitute(&Disk::default(), data_path, &committee)
+                || VoteLog::has_other_key(Disk::default(), &log_path, &keys.storage)?),
         "{log_path:?} holds no vote log, or a lost one; mount it, or let the validator rejoin first"
     );
     let DamageReporter { log: damage_log, .. } = &DamageReporter::open(Disk::default(), data_path)?;

@@ -397,6 +397,17 @@ async fn an_append_behind_a_refused_update_awaits_the_call_before_that_one() {
     assert_outcomes(&outcomes, "StreamRejected VersionSource PredecessorFailed");
 }
 
+#[tokio::test]
+async fn a_retry_does_not_await_the_append_behind_its_first_call() {
+    let cluster = Cluster::start().await;
+    let (client, first) = (cluster.create_client(0), build_append("title"));
+    let second = build_record(&[("title", 1)]).with_after(first.request_id);
+    let third = build_append("title").with_after(second.request_id);
+    let outcomes = submit_in_turn(&client, &[first, invalidate_record(&second)]).await;
+    assert_outcomes(&outcomes, "Ok Invalid");
+    assert_outcomes(&submit_all(&client, &[third, second]).await, "Ok Ok");
+}
+
 /// The earlier call's `after` may lead to the later one, which therefore does not wait for it.
 #[tokio::test]
 #[should_panic(expected = "the later update has passed")]

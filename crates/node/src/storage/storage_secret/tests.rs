@@ -224,6 +224,18 @@ fn replacement_refuses_the_substitute_of_an_unmounted_log() {
 }
 
 #[test]
+fn replacement_refuses_a_log_of_another_secret() {
+    let test = PendingRotation::new(true);
+    let (path, secret) = (test.directory.path(), test.load_secret().unwrap());
+    let log_path = path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let (mut log, _) = VoteLog::open(Disk::default(), &log_path, &StorageKey::generate()).unwrap();
+    log.rotate([Record::State(StateRecord::Started(7)).encode()]).unwrap();
+    drop(log);
+    replace_storage_secret(path).unwrap_err();
+    assert!(test.load_secret().unwrap() == secret);
+}
+
+#[test]
 fn replacement_keeps_a_clock_step_held_back_after_a_crash_at_any_step() {
     const STEP: Duration = Duration::from_secs(86_400);
     let assert_step_held = |test: &PendingRotation| {
