@@ -107,7 +107,7 @@ paths:
           schema: { type: boolean }
       responses:
         "200":
-          description: An event's id is a position, and its data an Entry. An event `error` ends the stream
+          description: An event's id is a position, and its data an Entry. An event `error` ends the stream, at once during an outage
           content:
             text/event-stream:
               schema: { type: string }
@@ -129,7 +129,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Succeeds while a quorum of validators answers the gateway
+      summary: Succeeds while a quorum of validators answers the gateway, and its key signs
       security: []
       responses:
         "200": { $ref: "#/components/responses/Text" }
@@ -295,7 +295,12 @@ components:
         name: { type: string }
         stream_id: { type: string }
         version: { $ref: "#/components/schemas/Version" }
-        writers: { oneOf: [{ $ref: "#/components/schemas/Writers" }, { type: "null" }] }
+        writers:
+          description: Null if the stream does not exist
+          oneOf:
+            - { type: string, enum: [anyone, nobody] }
+            - { type: array, items: { type: string }, maxItems: 16 }
+            - { type: "null" }
         pending_reassignment:
           description: Not null if a quorum has given the stream to `writers` after its last record
           type: [object, "null"]

@@ -37,16 +37,23 @@ def test_verify_completes_a_compact_certificate(new_devnet: Devnet) -> None:
     require_promise(result.returncode == 0, result.stderr)
 
 
-@mark_open_bug("K882")
 def test_an_interrupted_subscription_with_an_end_fails(devnet: Devnet) -> None:
     devnet.submit_record("K882", "x")
     command = [str(EXECUTABLE), "subscribe", "--until=2200-01-01"]
     with subprocess.Popen(
-        command, cwd=devnet.working_directory, env=devnet.environment, stdout=subprocess.PIPE
+        command,
+        cwd=devnet.working_directory,
+        env=devnet.environment,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
     ) as process:
-        assert process.stdout and process.stdout.readline()
+        assert process.stdout and process.stderr
+        lines = [process.stdout.readline()]
         process.send_signal(signal.SIGTERM)
-        require_promise(process.wait(TIMEOUT_S) != 0, "the exit status is 0")
+        lines += process.stdout.readlines()
+        assert process.wait(TIMEOUT_S) == 7
+        option = f"--start-position {json.loads(lines[-1])['position'] + 1}\n"
+        assert process.stderr.read().decode().endswith(option)
 
 
 @mark_open_bug("K884")

@@ -1,5 +1,6 @@
 """The web console in Chromium."""
 
+import hashlib
 import json
 import os
 import re
@@ -7,11 +8,11 @@ import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from uuid import uuid4
 
 import pytest
 from playwright.sync_api import Browser, Page, Route, ViewportSize, expect, sync_playwright
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
 from system_tests.test_reassignment import reassign_new_stream
 
@@ -68,6 +69,12 @@ def download_file(page: Page, name: str) -> Path:
     return download.value.path()
 
 
+def read_entry_fields(page: Page) -> dict[str, str]:
+    expect(page.locator("dialog")).to_be_visible()
+    names, values = (page.locator(f"#entry-fields {it}").all_inner_texts() for it in ["dt", "dd"])
+    return dict(zip(names, values, strict=True))
+
+
 def test_record_is_found_shown_as_text_and_downloaded(devnet: Devnet, page: Page) -> None:
     entry = devnet.submit_record(MARKUP, f"{MARKUP}\u202e")["entry"]
     envelope = entry["request"]["envelope"]
@@ -101,6 +108,9 @@ def test_only_a_console_with_the_key_shows_a_plaintext(
     )
     search_entries(page, "trade", "LC-secret")
     expect(page.locator("#entries td:nth-child(6)")).to_have_text(["(150 bytes, encrypted)"])
+    page.locator("#entries button").click()
+    ciphertext_digest = hashlib.sha256(download_file(page, "ciphertext").read_bytes()).hexdigest()
+    assert read_entry_fields(page)["Ciphertext SHA-256"] == ciphertext_digest
     with (
         devnet.start_command(URL_PATTERN, "console", "--encryption-key=a.pem") as match,
         browser.new_page() as recipient_page,
@@ -111,6 +121,9 @@ def test_only_a_console_with_the_key_shows_a_plaintext(
         expect(recipient_page.locator("#entry-payload")).to_have_text("EUR 5")
         expect(recipient_page.locator("#entry-fields")).to_contain_text("decrypted")
         assert download_file(recipient_page, "payload").read_text() == "EUR 5"
+        fields = read_entry_fields(recipient_page)
+        assert (fields["Plaintext"], fields["Ciphertext"]) == ("5 bytes", "150 bytes")
+        assert fields["Plaintext SHA-256"] == hashlib.sha256(b"EUR 5").hexdigest()
 
 
 def submit_parts(devnet: Devnet, trade_id: str, count: int) -> None:
@@ -328,6 +341,25 @@ def test_a_stream_search_shows_a_pending_reassignment(devnet: Devnet, page: Page
     reassign_new_stream(devnet, "BL-1")
     search_entries(page, "stream", "BL-1")
     expect(page.locator("#entries-note")).to_contain_text("from member-0 to member-2")
+    page.locator("#entries button").click()
+    assert read_entry_fields(page)["Searched stream now"].startswith("Version 1, writers member-2")
+
+
+def test_a_stream_search_names_its_writers(devnet: Devnet, page: Page) -> None:
+    streams = [{"name": "LC-2"}, {"name": "BL-2", "writers": ["member-1"]}]
+    row = {"kind": "shipment_handoff", "trade_id": "LC-2", "payload": "x", "streams": streams}
+    devnet.run_script(f"echo '{json.dumps(row)}' | kiravale submit --file - --import-id BL-2")
+    stream_id = devnet.run_json_command("stream", "BL-2")["stream_id"]
+    search_entries(page, "stream", "BL-2")
+    expect(page.locator("#entries-note")).to_contain_text("Version 1, writers member-1.")
+    page.locator("#entries button").click()
+    fields = read_entry_fields(page)
+    assert fields["Searched stream at this entry"] == f"{stream_id}: version 1, writers member-1"
+    assert fields["Stream at this entry"].endswith("writers member-0")
+    page.keyboard.press("Escape")
+    expect(page.locator("dialog")).to_be_hidden()
+    page.goto(f"{page.url.split('?')[0]}?field=stream&text={stream_id}")
+    expect(page.locator("#entries-note")).to_contain_text("not by its id")
 
 
 def test_policy_blocks_markup_injection(page: Page) -> None:
@@ -499,7 +531,6 @@ def test_suspension_is_shown_with_its_proposal(devnet: Devnet, page: Page) -> No
     expect(page.locator("#entries")).to_contain_text("approval of proposal")
 
 
-@mark_open_bug("K885")
 def test_the_dialog_of_a_rejection_has_no_badge_of_success(devnet: Devnet, page: Page) -> None:
     record = ["submit", "--kind=payment_release", "--trade-id=K885", "--payload=x", "--stream=K885"]
     position = devnet.run_json_command(*record, "--expected-version=0")["entry"]["position"]
@@ -507,5 +538,20 @@ def test_the_dialog_of_a_rejection_has_no_badge_of_success(devnet: Devnet, page:
     search_entries(page, "position", str(position + 1))
     page.locator("#entries button").click()
     expect(page.locator("#entry-fields")).to_contain_text("rejection", ignore_case=True)
-    badges = page.locator("dialog .badge:visible").all_inner_texts()
-    require_promise(badges != ["Proof verified"], f"the badges are {badges}")
+    expect(page.locator("dialog .badge.bad:visible")).to_contain_text("nothing was recorded")
+    expect(page.locator("dialog .badge.good")).to_have_count(0)
+    assert "Payload" not in read_entry_fields(page)
+    page.goto(f"{page.url.split('?')[0]}?entry={position}")
+    expect(page.locator("dialog .badge:visible")).to_have_text(["Proof verified"])
+
+
+def test_a_request_search_lists_a_record_and_a_rejection(devnet: Devnet, page: Page) -> None:
+    request_id = str(uuid4())
+    record = ["submit", "--kind=payment_release", "--trade-id=K842", "--payload=x", "--stream=K842"]
+    record += ["--expected-version=0", f"--request-id={request_id}"]
+    devnet.run_json_command(*record)
+    rival_option = f"--key={devnet.path}/keys/client-1.key"
+    devnet.run_command("kiravale", *record, rival_option, expected_code=5)
+    search_entries(page, "request", request_id)
+    expect(page.locator("#entries td:nth-child(3)")).to_have_text(["payment release", "rejection"])
+    expect(page.locator("#entries td:nth-child(5)")).to_have_text(["member-0", "member-1"])

@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from itertools import islice
+from itertools import dropwhile, islice
 from typing import Any
 from urllib.parse import quote
 from uuid import UUID, uuid4
@@ -174,7 +174,10 @@ def test_events_are_filtered_and_resumed_and_have_heartbeats(gateway: Gateway) -
         assert response.headers.get_content_type() == "text/event-stream"
         outcome = gateway.submit_record("event 1", kind="shipment_handoff", payload=payload)
         skipped_position = gateway.submit_record("event 2")["position"]
-        event, heartbeat = islice((it for it in iter_events(response) if "id" in it), 2)
+        blocks = dropwhile(lambda it: "data" not in it, iter_events(response))
+        event, heartbeat = islice(blocks, 2)
+        while heartbeat == {"": "heartbeat", "id": event["id"]}:
+            heartbeat = next(blocks)
     assert event["id"] == str(outcome["position"])
     assert json.loads(event["data"])["payload"] == payload
     assert heartbeat.keys() == {"", "id"}
@@ -187,6 +190,9 @@ def test_every_permitted_event_stream_delivers(devnet: Devnet) -> None:
         with ExitStack() as stack:
             responses = [stack.enter_context(gateway.open_call(path)) for _ in range(256)]
             assert gateway.call_route(path)[0] == 429
+            with gateway.open_call(path, accept="text/event-stream") as response:
+                [error] = iter_events(response)
+                assert (response.status, json.loads(error["data"])["error"]) == (200, "overloaded")
             position = gateway.submit_record("to all")["position"]
             for response in responses:
                 event = next(it for it in iter_events(response) if "data" in it)

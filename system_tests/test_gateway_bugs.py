@@ -1,12 +1,12 @@
-"""Open bugs of the gateway."""
+"""The gateway with outages, unusual keys, large pages and third-party software."""
 
 import json
 import re
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import OPENAPI, Gateway, iter_events
 from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_keys import RECORD_OPTIONS, build_uri, token_directory
@@ -17,7 +17,6 @@ __all__ = ["token_directory"]
 RECORD = {"kind": "payment_release", "trade_id": "LC-1", "payload": "x"}
 
 
-@mark_open_bug("K877")
 def test_an_error_event_repeats_the_id_from_which_to_resume(devnet: Devnet) -> None:
     with Gateway(devnet) as gateway:
         position = str(gateway.submit_record("K877")["position"])
@@ -25,10 +24,9 @@ def test_an_error_event_repeats_the_id_from_which_to_resume(devnet: Devnet) -> N
             gateway.process.terminate()
             last_event = list(iter_events(response))[-1]
     assert last_event["event"] == "error"
-    require_promise(last_event.get("id") == position, f"the last event is {last_event}")
+    assert last_event.get("id") == position, f"the last event is {last_event}"
 
 
-@mark_open_bug("K878")
 def test_an_outage_does_not_close_an_event_source(new_devnet: Devnet) -> None:
     """EventSource reconnects after no other status than 200."""
 
@@ -39,10 +37,9 @@ def test_an_outage_does_not_close_an_event_source(new_devnet: Devnet) -> None:
     with new_devnet.pause_validators(2, 3), Gateway(new_devnet) as gateway:
         wait_until(is_outage_reported)
         with gateway.open_call("/v1/events") as response:
-            require_promise(response.status == 200, f"the status is {response.status}")
+            assert response.status == 200, f"the status is {response.status}"
 
 
-@mark_open_bug("K879")
 def test_signing_resumes_after_a_token_outage(devnet: Devnet, token_directory: Path) -> None:
     def submit_record() -> int:
         return gateway.call_route("/v1/records", RECORD, "POST", idempotency_key="K879")[0]
@@ -52,16 +49,18 @@ def test_signing_resumes_after_a_token_outage(devnet: Devnet, token_directory: P
         moved_directory = token_directory.rename(token_directory.with_suffix(".moved"))
         try:
             assert submit_record() == 503
+            wait_until(lambda: gateway.get_status("/readyz") == 503)
+            assert "signer failed" in gateway.call_route("/readyz")[1]["message"]
         finally:
             moved_directory.rename(token_directory)
         statuses = []
         for _ in range(5):
             time.sleep(1)
             statuses.append(submit_record())
-        require_promise(200 in statuses, f"the statuses are {statuses}")
+        assert 200 in statuses, f"the statuses are {statuses}"
+        wait_until(lambda: gateway.get_status("/readyz") == 200)
 
 
-@mark_open_bug("K880")
 def test_the_unit_does_not_repeat_a_rejected_pin(devnet: Devnet, token_directory: Path) -> None:
     (token_directory.parent / "wrong-pin.txt").write_text("wrong")
     key = build_uri("token=Bank%200;object=payments", "pin-source=file:wrong-pin.txt")
@@ -78,10 +77,9 @@ def test_the_unit_does_not_repeat_a_rejected_pin(devnet: Devnet, token_directory
     assert b"PIN" in result.stderr
     unit = (REPOSITORY / "deploy/kiravale-gateway.service").read_text()
     final_statuses = " ".join(re.findall("RestartPreventExitStatus=(.*)", unit)).split()
-    require_promise(str(result.returncode) in final_statuses, "systemd restarts the gateway")
+    assert str(result.returncode) in final_statuses, "systemd restarts the gateway"
 
 
-@mark_open_bug("L2")
 def test_a_revoked_key_is_not_reported_as_an_outage(devnet: Devnet) -> None:
     devnet.run_json_command("keygen", "revoked.key")
     governance = ("governance", f"--key={devnet.get_governance_key(0)}")
@@ -93,11 +91,13 @@ def test_a_revoked_key_is_not_reported_as_an_outage(devnet: Devnet) -> None:
             status, body = gateway.call_route(
                 "/v1/records", RECORD, "POST", idempotency_key=f"L2/{index}"
             )
-    assert status != 200
-    require_promise(body["error"] not in ("unavailable", "timeout"), f"the answer is {body}")
+        wait_until(lambda: gateway.get_status("/readyz") == 503)
+        readiness = gateway.call_route("/readyz")[1]
+        assert gateway.call_route("/v1/trades/LC-1")[1]["error"] == "key_refused"
+    assert (status, body["error"]) == (503, "key_refused")
+    assert readiness["error"] == "key_refused" and "no quorum" not in readiness["message"]
 
 
-@mark_open_bug("K888")
 def test_nginx_reaches_a_gateway_with_tls_as_the_manual_says(devnet: Devnet) -> None:
     devnet.run_script("openssl req -x509 -newkey ed25519 -noenc -keyout k -out c -subj /CN=gateway")
     manual = (REPOSITORY / "docs/gateway.md").read_text()
@@ -106,40 +106,57 @@ def test_nginx_reaches_a_gateway_with_tls_as_the_manual_says(devnet: Devnet) -> 
     with Gateway(devnet, "--tls-certificate=c", "--tls-key=k") as gateway:
         location = f"location / {{ proxy_pass https://127.0.0.1:{gateway.port}; {settings[0]} }}"
         with run_proxy(devnet, NGINX_CONFIG, upstream=location, server_group="") as proxy:
-            require_promise(proxy.get_status("/healthz") == 200, "nginx cannot reach the gateway")
+            assert proxy.get_status("/healthz") == 200, "nginx cannot reach the gateway"
 
 
-@mark_open_bug("K889")
 def test_the_specification_nests_no_alternative_in_a_nullable_one() -> None:
     """The Java client of OpenAPI Generator then refuses null."""
     schemas = OPENAPI["components"]["schemas"]
     alternatives = schemas["StreamPage"]["properties"]["writers"].get("oneOf", [])
     targets = [schemas[it["$ref"].split("/")[-1]] for it in alternatives if "$ref" in it]
     is_nested = {"type": "null"} in alternatives and any("oneOf" in it for it in targets)
-    require_promise(not is_nested, f"StreamPage.writers is one of {alternatives}")
+    assert not is_nested, f"StreamPage.writers is one of {alternatives}"
 
 
-@mark_open_bug("K902")
 def test_the_limit_of_a_page_counts_certificates(devnet: Devnet) -> None:
     rows = "kind,trade_id,payload\n" + "payment_release,K902,x\n" * 1000
     (devnet.working_directory / "rows.csv").write_text(rows)
     devnet.run_json_command("submit", "--file=rows.csv", "--import-id=K902")
-    with Gateway(devnet) as gateway, gateway.open_call("/v1/trades/K902") as response:
-        assert response.status == 200
-        byte_count = len(response.read())
-    require_promise(byte_count < 3 << 19, f"the page has {byte_count} bytes")
+    with Gateway(devnet) as gateway:
+        with gateway.open_call("/v1/trades/K902") as response:
+            assert response.status == 200
+            byte_count = len(response.read())
+        pages = [gateway.read_route("/v1/trades/K902")]
+        while pages[-1]["has_more"]:
+            start = pages[-1]["next_position"]
+            pages.append(gateway.read_route(f"/v1/trades/K902?start_position={start}"))
+    positions = [record["position"] for page in pages for record in page["records"]]
+    assert positions == sorted(set(positions)) and len(positions) == 1000
+    assert byte_count < 3 << 19, f"the page has {byte_count} bytes"
 
 
-@mark_open_bug("K907")
+def test_the_limit_of_a_page_of_a_stream_counts_escape_sequences(devnet: Devnet) -> None:
+    fields: Any = {"payload": "\1" * 100_000, "streams": [{"name": "escaped"}]}
+    with Gateway(devnet) as gateway:
+        expected = [gateway.submit_record(f"escaped/{it}", **fields)["position"] for it in range(5)]
+        pages = [gateway.read_route("/v1/streams/escaped")]
+        while pages[0]["has_more"]:
+            position = pages[0]["records"][0]["position"]
+            pages.insert(0, gateway.read_route(f"/v1/streams/escaped?before_position={position}"))
+    assert [len(page["records"]) for page in pages] == [1, 2, 2]
+    assert [record["position"] for page in pages for record in page["records"]] == expected
+
+
 def test_a_gateway_with_a_governance_key_denies_no_record(devnet: Devnet) -> None:
     with Gateway(devnet) as gateway:
-        gateway.submit_record("K907")
+        position = gateway.submit_record("K907")["position"]
     with Gateway(devnet, f"--key={devnet.get_governance_key(0)}") as gateway:
-        status, body = gateway.call_route("/v1/records?idempotency_key=K907")
-    require_promise(status != 404, f"the answer is {body}")
+        assert gateway.read_route("/v1/records?idempotency_key=K907")["position"] == position
+        assert gateway.call_route("/v1/records?idempotency_key=absent")[0] == 404
+    with Gateway(devnet, f"--key={devnet.path}/keys/auditor-0.key") as gateway:
+        assert gateway.call_route("/v1/records?idempotency_key=K907")[0] == 403
 
 
-@mark_open_bug("K908")
 def test_an_event_has_no_unicode_line_separator(devnet: Devnet) -> None:
     options = (*RECORD_OPTIONS[:2], "--payload=a\u2028b\x85c")
     position = devnet.run_json_command("submit", *options)["entry"]["position"]
@@ -147,4 +164,6 @@ def test_an_event_has_no_unicode_line_separator(devnet: Devnet) -> None:
     with Gateway(devnet) as gateway, gateway.open_call(path) as response:
         data = next(it["data"] for it in iter_events(response) if "data" in it)
     assert json.loads(data)["position"] == position
-    require_promise(len(data.splitlines()) == 1, f"the event's data is {data!r}")
+    assert len(data.splitlines()) == 1, f"the event's data is {data!r}"
+    rows = devnet.run_command("kiravale", "export", "--format=jsonl")
+    assert "a\u2028b\x85c" in [json.loads(row)["payload"] for row in rows.splitlines()]

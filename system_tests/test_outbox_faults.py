@@ -194,6 +194,46 @@ def test_a_locked_row_does_not_make_the_relay_leave_its_gateway(connectors: Conn
     connectors.wait_for_certificates()
 
 
+def start_foreign_server(connectors: Connectors, status: int, body: str) -> str:
+    """Returns the URL of a server that is no gateway, and gives every call the same response."""
+
+    class FixedHandler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers.get("content-length", 0)))
+            header = f"HTTP/1.0 {status} Fixed\r\ncontent-length: {len(body)}\r\n\r\n"
+            self.wfile.write((header + body).encode())
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    server = connectors.stack.enter_context(HTTPServer(("127.0.0.1", 0), FixedHandler))
+    threading.Thread(target=server.serve_forever).start()
+    connectors.stack.callback(server.shutdown)
+    return f"http://127.0.0.1:{server.server_port}"
+
+
+def test_the_relay_leaves_a_server_that_is_no_gateway(connectors: Connectors) -> None:
+    gateway, database, page = connectors.start_gateway(), connectors.database, "<html>x</html>"
+    responses = [(200, page), (200, "{}"), (400, page), (409, '{"error":"x"}'), (404, page)]
+    for index, response in enumerate(responses):
+        connectors.insert_row("A", str(index))
+        with ExitStack() as relay_stack:
+            url, test_stack = start_foreign_server(connectors, *response), connectors.stack
+            connectors.stack = relay_stack
+            connectors.start_relay(url, gateway.get_url())
+            connectors.stack = test_stack
+            connectors.wait_for_count("outbox WHERE position IS NULL AND error IS NULL", 0)
+        assert database.run_query("SELECT error FROM outbox") == ""
+        # The last row's predecessor is then looked up.
+        if index == len(responses) - 2:
+            database.run_query("DELETE FROM outbox")
+    assert connectors.list_payloads("A") == list("01234")
+
+    connectors.insert_row("A", "large")
+    connectors.start_relay(start_foreign_server(connectors, 413, page))
+    connectors.wait_for_count("outbox WHERE error::json->>'error' = 'too_large'", 1)
+
+
 def test_the_schema_refuses_a_database_that_cannot_hold_every_text(database: Database) -> None:
     database.run_query("CREATE DATABASE legacy ENCODING 'WIN1252' TEMPLATE template0")
     url = database.url.replace("/postgres?", "/legacy?")

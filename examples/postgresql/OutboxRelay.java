@@ -5,6 +5,7 @@ import java.sql.*;
 import java.util.*;
 import java.util.concurrent.*;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 
 /**
  * Records each outbox row exactly once, in its trade's order. Arguments: JDBC_URL GATEWAY_URL...
@@ -47,6 +48,11 @@ public class OutboxRelay {
         FROM CAST(? AS json) AS outcome WHERE request_id = (outcome->>'request_id')::uuid AND
         """ + IS_UNCHANGED;
     static final String STORE_ERROR = "UPDATE outbox SET error = ? WHERE " + IS_UNCHANGED;
+
+    /** A proxy or another server can give the same statuses, with a body that says nothing about the row. */
+    static final Pattern GATEWAY_SUCCESS = Pattern.compile("(?s)\\{.*?\"position\": ?\\d");
+    static final Pattern GATEWAY_ERROR = Pattern.compile("(?s)\\{.*?\"error\": ?\""
+        + "(invalid|not_found|conflict|conflict_with_rejection|stream_rejected|predecessor_failed)\"");
 
     /** `body` is null above MAX_ROW_BYTES. `deletedPredecessorId` is null unless the outbox lacks that row. */
     record Row(long id, String tradeId, String requestId, byte[] digest, String body, String deletedPredecessorId) {}
@@ -141,6 +147,10 @@ public class OutboxRelay {
                 .header("Idempotency-Key", row.requestId)
                 .POST(HttpRequest.BodyPublishers.ofString(row.body));
             var response = callGateway(request, 200, 400, 409, 413, 424);
+            if (response.statusCode() == 413) {
+                storeError(row, "too_large", "the gateway or its proxy refuses the size of the row");
+                return;
+            }
             var statement = response.statusCode() == 200 ? STORE_CERTIFICATE : STORE_ERROR;
             runStatement(statement, result -> null, response.body(), row.id, row.digest);
         }
@@ -156,7 +166,7 @@ public class OutboxRelay {
         return row.tradeId.equals(parseField(entry.body(), "trade_id"));
     }
 
-    /** Any other status leaves the outcome unknown, or concerns the relay and not the row. */
+    /** Any other response leaves the outcome unknown, or concerns the relay and not the row. */
     HttpResponse<String> callGateway(HttpRequest.Builder request, Integer... expectedStatuses)
             throws IOException, InterruptedException {
         request.header("Authorization", "Bearer " + System.getenv("GATEWAY_TOKEN"));
@@ -164,8 +174,11 @@ public class OutboxRelay {
         try {
             // The timeout of HttpRequest would not cover the response's body.
             var response = call.get(CALL_TIMEOUT_S, TimeUnit.SECONDS);
-            if (List.of(expectedStatuses).contains(response.statusCode())) return response;
-            throw new IOException("status " + response.statusCode() + ": " + response.body().strip());
+            int status = response.statusCode();
+            var expectedBody = status == 200 ? GATEWAY_SUCCESS : GATEWAY_ERROR;
+            if (List.of(expectedStatuses).contains(status)
+                && (status == 413 || expectedBody.matcher(response.body()).lookingAt())) return response;
+            throw new IOException("status " + status + ": " + response.body().strip());
         } catch (ExecutionException | TimeoutException error) {
             call.cancel(true);
             throw new IOException(error);

@@ -10,3 +10,4 @@
 `find_request` and `search_request_id` still return only records, because their callers take each result for one.
 
 **Test.** `test_an_auditor_finds_the_record_and_the_rejection_of_one_id` in `system_tests/test_rejections.py`. It fails without the fix.
+`test_a_request_search_lists_a_record_and_a_rejection` in `system_tests/test_console.py` covers the console in Chromium.

@@ -1,4 +1,4 @@
-# K908: U+2028 or U+0085 in a payload splits an event for some consumers (open)
+# K908: U+2028 or U+0085 in a payload splits an event for some consumers
 
 **Found by.** A model-made test on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `append_event` does not escape those characters.
 
-**Fix.** None was tried yet.
+**Fix.** `write_single_line_json` escapes U+0085, U+2028 and U+2029. `export --format jsonl` had the same fault, and uses it too. `subscribe` already printed ASCII.
 
-**Test.** `test_an_event_has_no_unicode_line_separator` in `system_tests/test_gateway_bugs.py` is the expected failure.
+**Test.** `test_an_event_has_no_unicode_line_separator` in `system_tests/test_gateway_bugs.py`. It fails without the fix.
+
+**Cost.** One more scan of each string, which is unmeasured.

@@ -140,6 +140,10 @@ fn report_result(result: Result<()>) -> u8 {
                 audit::IncompleteAudit::EXIT_CODE
             } else if error.is::<kiravale_node::UnknownEnd>() {
                 kiravale_node::UnknownEnd::EXIT_CODE
+            } else if error.is::<subscribe::IncompleteRange>() {
+                subscribe::IncompleteRange::EXIT_CODE
+            } else if error.is::<gateway::RestartRefusal>() {
+                gateway::RestartRefusal::EXIT_CODE
             } else {
                 1
             }

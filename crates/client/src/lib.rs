@@ -36,6 +36,7 @@ mod governance;
 #[cfg(test)]
 mod handshake_tests;
 mod hedged_calls;
+mod json_line;
 mod key_renewal;
 mod last_failure;
 mod linearizable;
@@ -68,6 +69,7 @@ pub use config::{ClientConfig, Connector, ReadObserver, Replica, Signer, TcpConn
 pub use consortium::Consortium;
 pub use encryption::EncryptionKey;
 pub use error::Error;
+pub use json_line::write_single_line_json;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};
 pub use kiravale_types::stream::{PendingReassignment, StreamUpdate, Writers};

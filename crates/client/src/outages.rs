@@ -57,6 +57,17 @@ impl Client {
     }
 }
 
+impl OutageEvent {
+    /// Returns whether the cause is that validators refuse the client's key, which is then revoked or
+    /// unknown, or its machine's clock is wrong.
+    pub fn is_key_refusal(&self) -> bool {
+        let Self::Ongoing { cause, .. } = self else { return false };
+        // A server's own text follows this prefix of `Error::Unauthenticated`.
+        let after_index = cause.strip_prefix("validator ").and_then(|it| it.split_once(' '));
+        after_index.is_some_and(|(_, text)| text.starts_with("refused the access token"))
+    }
+}
+
 impl OutageWatcher {
     async fn wait_for_event(&mut self) -> OutageEvent {
         loop {
@@ -90,6 +101,10 @@ impl OutageWatcher {
 impl fmt::Display for OutageEvent {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Ongoing { cause, .. } if self.is_key_refusal() => write!(
+                formatter,
+                "validators refuse this key, so newer entries may be missing; retrying ({cause})"
+            ),
             Self::Ongoing { duration, cause } => write!(
                 formatter,
                 "no quorum of validators has answered for {} s, so newer entries may be missing; \
@@ -104,5 +119,25 @@ impl fmt::Display for OutageEvent {
                 )
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::ValidatorIndex;
+
+    use super::*;
+    use crate::Error;
+
+    #[test]
+    fn no_message_of_a_server_makes_an_outage_a_key_refusal() {
+        let is_key_refusal = |error: &Error| {
+            let cause = error.to_string();
+            OutageEvent::Ongoing { duration: Duration::ZERO, cause }.is_key_refusal()
+        };
+        let validator = ValidatorIndex(12);
+        let refusal = Error::Unauthenticated { validator, message: "revoked".into() };
+        assert!(is_key_refusal(&refusal));
+        assert!(!is_key_refusal(&Error::new_unavailable(validator, refusal)));
     }
 }

@@ -11,7 +11,7 @@ use kiravale_client::{Error, RejectionReason};
 
 use crate::Context;
 
-#[derive(Debug, serde::Serialize)]
+#[derive(Debug, Clone, serde::Serialize)]
 pub(crate) struct ApiError {
     #[serde(skip)]
     status: StatusCode,
@@ -35,6 +35,15 @@ impl ApiError {
 
     pub fn new_unavailable(message: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", message)
+    }
+
+    /// It is no status 403, because a record that was in flight at a revocation may be recorded.
+    pub fn new_key_refused(message: impl Display) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "key_refused", message)
+    }
+
+    pub fn get_status(&self) -> StatusCode {
+        self.status
     }
 }
 
@@ -71,6 +80,7 @@ impl From<Error> for ApiError {
             Error::NotAuthor(_) | Error::Rejected { reason: RejectionReason::Unauthorized, .. } => {
                 Self::new(StatusCode::FORBIDDEN, "forbidden", error)
             }
+            Error::Unauthenticated { .. } => Self::new_key_refused(error),
             Error::PredecessorFailed => Self::new(
                 StatusCode::FAILED_DEPENDENCY,
                 "predecessor_failed",

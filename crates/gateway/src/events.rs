@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use kiravale_client::record_file::parse_kind;
-use kiravale_client::{Client, Error, SubscriptionFilter, SubscriptionUpdate};
+use kiravale_client::{
+    Client, Error, SubscriptionFilter, SubscriptionUpdate, write_single_line_json,
+};
 use kiravale_types::{EntryKind, Position, Timestamp};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
@@ -45,8 +47,6 @@ struct EventStream {
     updates: Updates,
     /// Every match below it has been encoded.
     next_position: Position,
-    /// Where the last encoded id resumes.
-    resume_position: Position,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -57,30 +57,39 @@ pub(crate) async fn stream_events(
 ) -> Result<Response, ApiError> {
     let Query(parameters) = Query::try_from_uri(&uri)?;
     let query = EventQuery::parse(parameters, &headers).map_err(ApiError::new_invalid)?;
-    let mut events = EventStream {
-        _permit: context.capacity.event_streams.acquire_permits(1)?,
-        next_position: query.start,
-        resume_position: query.start,
-        updates: query.open_subscription(context.client.clone()),
-        context,
-    };
-    // The status waits for the first update, so that it can report a misspelled member.
     let mut first_chunk = Vec::new();
-    events.append_update(&mut first_chunk, Instant::now() + HEARTBEAT_INTERVAL).await?;
-    events.append_heartbeat(&mut first_chunk);
-    let later_chunks = stream::unfold(Some(events), |events| async move {
+    let (start, opening) =
+        (query.start, EventStream::open_stream(context, query, &mut first_chunk));
+    let events = match opening.await {
+        Ok(events) => Some(events),
+        Err(error) if needs_reconnection(&error, &headers) => {
+            append_error(&mut first_chunk, start, &error);
+            None
+        }
+        Err(error) => return Err(error),
+    };
+    let later_chunks = stream::unfold(events, |events| async move {
         let mut events = events?;
         Some(match events.read_chunk().await {
             Ok(chunk) => (chunk, Some(events)),
             Err(error) => {
                 let mut chunk = Vec::new();
-                append_event(&mut chunk, "event: error", &error);
+                append_error(&mut chunk, events.next_position, &error);
                 (chunk, None)
             }
         })
     });
     let chunks = stream::iter([first_chunk]).chain(later_chunks).map(Ok::<_, Infallible>);
     Ok((RESPONSE_HEADERS, Body::from_stream(chunks)).into_response())
+}
+
+/// Returns whether `error` must be an event, because an EventSource reconnects only after status 200.
+/// Other callers, which do not ask for its media type, get status 429 like those of any other route.
+fn needs_reconnection(error: &ApiError, headers: &HeaderMap) -> bool {
+    let is_event_source = (headers.get_all(header::ACCEPT).iter())
+        .any(|value| value.to_str().is_ok_and(|text| text.contains("text/event-stream")));
+    let status = error.get_status();
+    status.is_server_error() || (status == StatusCode::TOO_MANY_REQUESTS && is_event_source)
 }
 
 impl EventQuery {
@@ -137,6 +146,23 @@ impl EventQuery {
 }
 
 impl EventStream {
+    /// Waits for the first update, so that the status can report a misspelled member.
+    async fn open_stream(
+        context: Arc<Context>,
+        query: EventQuery,
+        first_chunk: &mut Vec<u8>,
+    ) -> Result<Self, ApiError> {
+        let mut events = Self {
+            _permit: context.capacity.event_streams.acquire_permits(1)?,
+            next_position: query.start,
+            updates: query.open_subscription(context.client.clone()),
+            context,
+        };
+        events.append_update(first_chunk, Instant::now() + HEARTBEAT_INTERVAL).await?;
+        events.append_heartbeat(first_chunk);
+        Ok(events)
+    }
+
     /// Returns the next events, or a heartbeat.
     async fn read_chunk(&mut self) -> Result<Vec<u8>, ApiError> {
         let (mut chunk, deadline) = (Vec::new(), Instant::now() + HEARTBEAT_INTERVAL);
@@ -164,32 +190,38 @@ impl EventStream {
             () = sleep_until(deadline) => return Ok(()),
         };
         for entry in &update.entries {
-            append_event(
-                chunk,
-                &format!("id: {}", entry.position),
-                &self.context.build_view(entry),
-            );
-            self.resume_position = entry.position.next();
+            append_id(chunk, entry.position.next());
+            append_data(chunk, &self.context.build_view(entry));
         }
         self.next_position = update.next_position;
         Ok(())
     }
 
     /// An id without data is no event, and moves a client's `Last-Event-ID` past the filtered entries.
-    fn append_heartbeat(&mut self, chunk: &mut Vec<u8>) {
+    fn append_heartbeat(&self, chunk: &mut Vec<u8>) {
         chunk.extend_from_slice(b": heartbeat\n");
-        if self.resume_position < self.next_position {
-            self.resume_position = self.next_position;
-            chunk.extend_from_slice(format!("id: {}\n", self.next_position.0 - 1).as_bytes());
-        }
+        append_id(chunk, self.next_position);
         chunk.push(b'\n');
     }
 }
 
-/// JSON escapes every line end, so no payload can start another field.
-fn append_event(chunk: &mut Vec<u8>, first_line: &str, data: &impl serde::Serialize) {
-    chunk.extend_from_slice(first_line.as_bytes());
-    chunk.extend_from_slice(b"\ndata: ");
-    serde_json::to_writer(&mut *chunk, data).expect("map keys are strings");
+/// Every block has an id, because a parser starts each response with an empty one, and a block without
+/// one would make its client resume at the start.
+fn append_id(chunk: &mut Vec<u8>, next_position: Position) {
+    if let Some(id) = next_position.0.checked_sub(1) {
+        chunk.extend_from_slice(format!("id: {id}\n").as_bytes());
+    }
+}
+
+fn append_error(chunk: &mut Vec<u8>, next_position: Position, error: &ApiError) {
+    append_id(chunk, next_position);
+    chunk.extend_from_slice(b"event: error\n");
+    append_data(chunk, error);
+}
+
+/// Ends the event. Every line end is escaped, so no payload can start another field.
+fn append_data(chunk: &mut Vec<u8>, data: &impl serde::Serialize) {
+    chunk.extend_from_slice(b"data: ");
+    write_single_line_json(&mut *chunk, data).expect("map keys are strings");
     chunk.extend_from_slice(b"\n\n");
 }

@@ -21,13 +21,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_client::{Client, OutageEvent};
-use kiravale_types::PublicKey;
+use kiravale_client::{Client, Signer};
 use tokio::sync::watch;
 
 pub use self::access::Tokens;
 use self::capacity::Capacity;
 pub use self::capacity::MAX_PENDING_RECORD_COUNT;
+use self::error::ApiError;
 use self::health::Health;
 use self::listener::Listener;
 pub use self::listener::TlsIdentity;
@@ -59,30 +59,33 @@ pub struct Gateway {
 /// What all calls share.
 struct Context {
     client: Client,
-    public_key: PublicKey,
+    signer: Arc<dyn Signer>,
     tokens: Tokens,
     timeout: Duration,
     capacity: Capacity,
     metrics: Metrics,
     health: watch::Sender<Health>,
+    /// It fails readiness, but ends no event stream, whose connections need no new signature.
+    signer_failure: watch::Sender<Option<ApiError>>,
 }
 
 impl Gateway {
-    /// Binds `config.listen_address`. `public_key` is that of the signer of `client`.
+    /// Binds `config.listen_address`. `signer` is that of `client`.
     pub async fn bind_address(
         client: Client,
-        public_key: PublicKey,
+        signer: Arc<dyn Signer>,
         config: GatewayConfig,
     ) -> io::Result<Self> {
         let GatewayConfig { listen_address, tls, tokens, timeout, max_pending_records } = config;
         let context = Context {
             client,
-            public_key,
+            signer,
             tokens,
             timeout,
             capacity: Capacity::new(max_pending_records),
             metrics: Metrics::new(),
             health: watch::Sender::new(Health::Starting),
+            signer_failure: watch::Sender::new(None),
         };
         let listener = Listener::bind_address(&listen_address, tls).await?;
         Ok(Self { listener, context: Arc::new(context) })
@@ -93,18 +96,16 @@ impl Gateway {
         self.listener.address
     }
 
-    /// Serves until `stop` completes, and then answers the open calls.
-    pub async fn serve_until(
-        self,
-        stop: impl Future<Output = ()>,
-        report_outage: impl Fn(&OutageEvent),
-    ) {
+    /// Serves until `stop` completes, and then answers the open calls. `report_event` gets a line at
+    /// the start and the end of each outage.
+    pub async fn serve_until(self, stop: impl Future<Output = ()>, report_event: impl Fn(&str)) {
         let Self { listener, context } = self;
         let router = routes::build_router(context.clone());
         let mut serving = pin!(listener.serve_connections(router, &context));
         tokio::select! {
             () = &mut serving => unreachable!("it ends only with Health::Stopping"),
-            never = health::monitor_quorum(&context, report_outage) => match never {},
+            never = health::monitor_quorum(&context, &report_event) => match never {},
+            never = health::monitor_signer(&context, &report_event) => match never {},
             () = stop => {}
         }
         context.health.send_replace(Health::Stopping);

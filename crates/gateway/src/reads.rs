@@ -8,19 +8,20 @@ use axum::http::{StatusCode, Uri};
 use axum::response::Response;
 use futures::TryStreamExt;
 use kiravale_client::record_file::parse_idempotency_key;
-use kiravale_client::{RequestOutcome, Writers};
+use kiravale_client::{Error, RequestOutcome, Writers};
 use kiravale_types::stream::{PendingReassignment, StreamId};
-use kiravale_types::{CommitCertificate, Position, RequestKey, check_trade_id};
+use kiravale_types::{CommitCertificate, Position, RequestId, RequestKey, check_trade_id};
 use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::Context;
 use crate::error::ApiError;
-use crate::record_view::{CertificateForm, CertificateQuery, RecordView, build_json_response};
+use crate::record_view::{CertificateForm, CertificateQuery, build_json_response};
 use crate::submission::build_outcome_response;
 
-/// A response ends with the first of the client's pages that reaches one of these two.
-const TRADE_PAGE_RECORD_COUNT: usize = 1000;
-const TRADE_PAGE_PAYLOAD_BYTES: usize = 1 << 20;
+/// A page ends with the record that reaches one of these two.
+const PAGE_RECORD_COUNT: usize = 1000;
+const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -52,7 +53,7 @@ struct StreamQuery {
 #[derive(Serialize)]
 struct TradePage {
     trade_id: String,
-    records: Vec<RecordView>,
+    records: Vec<Box<RawValue>>,
     next_position: Position,
     has_more: bool,
 }
@@ -64,8 +65,16 @@ struct StreamPage {
     version: u64,
     writers: Option<Writers>,
     pending_reassignment: Option<PendingReassignment>,
-    records: Vec<RecordView>,
+    records: Vec<Box<RawValue>>,
     has_more: bool,
+}
+
+/// The encoded records of a page, whose size includes their certificates and escape sequences.
+#[derive(Default)]
+struct PageRecords {
+    records: Vec<Box<RawValue>>,
+    byte_count: usize,
+    last_position: Option<Position>,
 }
 
 pub(crate) async fn get_record(
@@ -76,9 +85,10 @@ pub(crate) async fn get_record(
     let (Path(position), query) = (position?, Query::<CertificateQuery>::try_from_uri(&uri)?);
     serve_read(&context, async {
         let certificate = context.client.get_entry(Position(position)).await?;
-        let views = context.build_certified_views(Vec::from_iter(certificate), query.certificate);
         let message = format!("the ledger has no entry at position {position}");
-        views.await?.pop().ok_or(ApiError::new_not_found(message))
+        let certificate = certificate.ok_or(ApiError::new_not_found(message))?;
+        context.client.fetch_members([&certificate.entry]).await?;
+        Ok(context.build_certified_view(certificate, query.certificate))
     })
     .await
 }
@@ -92,13 +102,31 @@ pub(crate) async fn find_outcome(
         parse_idempotency_key(&query.idempotency_key).map_err(ApiError::new_invalid)?;
     let _permit = context.capacity.reads.acquire_permits(1)?;
     let response = async {
-        let key = RequestKey { client: context.public_key, request_id };
-        let outcome = context.client.get_outcome(key).await.map(RequestOutcome::into_certificate);
+        let outcome = find_member_outcome(&context, request_id).await?;
         let message = format!("the member has no record with the request id {request_id} so far");
-        let outcome = outcome.transpose().ok_or(ApiError::new_not_found(message))?;
+        let outcome = outcome.ok_or(ApiError::new_not_found(message))?;
         build_outcome_response(&context, outcome, query.certificate).await
     };
     context.limit_wait(response).await
+}
+
+/// Returns the certificate or the error that a submission of `request_id` by the gateway's member got.
+async fn find_member_outcome(
+    Context { client, signer, .. }: &Context,
+    request_id: RequestId,
+) -> Result<Option<Result<CommitCertificate, Error>>, ApiError> {
+    let key = signer.get_public_key();
+    if client.find_member(key).await?.is_none() {
+        let message = format!("the gateway's key {key} has no member, and so no idempotency keys");
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "forbidden", message));
+    }
+    // Only a client key's look-up covers the other keys of its member.
+    let outcome = match client.get_consortium().find_client_member(&key) {
+        Some(_) => (client.get_outcome(RequestKey { client: key, request_id }).await)
+            .map(RequestOutcome::into_certificate),
+        None => client.find_request(request_id).await.map(|records| records.into_iter().next()),
+    };
+    Ok(outcome.transpose())
 }
 
 pub(crate) async fn get_trade(
@@ -108,24 +136,24 @@ pub(crate) async fn get_trade(
 ) -> Result<Response, ApiError> {
     let (Path(trade_id), query) = (trade_id?, Query::<TradeQuery>::try_from_uri(&uri)?);
     serve_read(&context, async {
-        let (mut certificates, mut payload_bytes, mut has_more) = (Vec::new(), 0, false);
-        let mut next_position = Position(query.start_position);
-        let mut pages = context.client.read_timeline(&trade_id, next_position);
-        while !has_more && let Some(page) = pages.try_next().await? {
-            let get_length = |it: &CommitCertificate| it.entry.request.get_payload().len();
-            payload_bytes += page.entries.iter().map(get_length).sum::<usize>();
-            certificates.extend(page.entries);
-            next_position = page.end;
-            has_more = certificates.len() >= TRADE_PAGE_RECORD_COUNT
-                || payload_bytes >= TRADE_PAGE_PAYLOAD_BYTES;
+        let (mut next_position, mut page) =
+            (Position(query.start_position), PageRecords::default());
+        let mut timelines = context.client.read_timeline(&trade_id, next_position);
+        while !page.is_full()
+            && let Some(timeline) = timelines.try_next().await?
+        {
+            page.append_records(&context, timeline.entries, query.certificate).await?;
+            next_position = timeline.end;
         }
-        drop(pages);
+        drop(timelines);
         // The search is exact, so that it finds a stored id that breaks the rule.
-        if certificates.is_empty() && query.start_position == 0 {
+        if page.records.is_empty() && query.start_position == 0 {
             check_trade_id(&trade_id).map_err(ApiError::new_invalid)?;
         }
-        let records = context.build_certified_views(certificates, query.certificate).await?;
-        Ok(TradePage { trade_id, records, next_position, has_more })
+        let has_more = page.is_full();
+        let next_position =
+            page.last_position.filter(|_| has_more).map_or(next_position, Position::next);
+        Ok(TradePage { trade_id, records: page.records, next_position, has_more })
     })
     .await
 }
@@ -155,17 +183,50 @@ pub(crate) async fn get_stream(
             certificates.push(last_record);
         }
         let first_entry = certificates.first().map(|certificate| &certificate.entry);
+        let has_earlier =
+            first_entry.is_some_and(|it| it.find_previous_position(&status.id).is_some());
+        let (record_count, mut page) = (certificates.len(), PageRecords::default());
+        certificates.reverse();
+        page.append_records(&context, certificates, query.certificate).await?;
+        page.records.reverse();
         Ok(StreamPage {
             name,
             stream_id: status.id,
             version: status.version,
             writers: status.writers,
             pending_reassignment: status.pending_reassignment,
-            has_more: first_entry.is_some_and(|it| it.find_previous_position(&status.id).is_some()),
-            records: context.build_certified_views(certificates, query.certificate).await?,
+            has_more: has_earlier || page.records.len() < record_count,
+            records: page.records,
         })
     })
     .await
+}
+
+impl PageRecords {
+    fn is_full(&self) -> bool {
+        self.records.len() >= PAGE_RECORD_COUNT || self.byte_count >= PAGE_BYTES
+    }
+
+    /// Appends the first of `certificates`, until the page is full.
+    async fn append_records(
+        &mut self,
+        context: &Context,
+        certificates: Vec<CommitCertificate>,
+        form: CertificateForm,
+    ) -> Result<(), ApiError> {
+        context.client.fetch_members(certificates.iter().map(|it| &it.entry)).await?;
+        let mut certificates = certificates.into_iter();
+        while !self.is_full()
+            && let Some(certificate) = certificates.next()
+        {
+            self.last_position = Some(certificate.entry.position);
+            let view = context.build_certified_view(certificate, form);
+            let record = to_raw_value(&view).expect("map keys are strings");
+            self.byte_count += record.get().len();
+            self.records.push(record);
+        }
+        Ok(())
+    }
 }
 
 async fn serve_read<T: Serialize>(

@@ -11,7 +11,6 @@ use kiravale_types::{CommitCertificate, Entry, EntryKind, Position, RequestId, T
 use serde::{Deserialize, Serialize};
 
 use crate::Context;
-use crate::error::ApiError;
 
 /// It holds the response for a small record, with a certificate of 31 validators.
 const INITIAL_RESPONSE_BYTES: usize = 8 << 10;
@@ -125,18 +124,15 @@ impl Context {
         }
     }
 
-    pub(crate) async fn build_certified_views(
+    /// Like [`Self::build_view`], with the certificate in `form`.
+    pub(crate) fn build_certified_view(
         &self,
-        certificates: Vec<CommitCertificate>,
+        certificate: CommitCertificate,
         form: CertificateForm,
-    ) -> Result<Vec<RecordView>, ApiError> {
-        self.client.fetch_members(certificates.iter().map(|it| &it.entry)).await?;
-        let views = certificates.into_iter().map(|certificate| {
-            let view = self.build_view(&certificate.entry);
-            let certificate = form.convert_certificate(certificate, self.client.get_consortium());
-            RecordView { certificate, ..view }
-        });
-        Ok(views.collect())
+    ) -> RecordView {
+        let view = self.build_view(&certificate.entry);
+        let certificate = form.convert_certificate(certificate, self.client.get_consortium());
+        RecordView { certificate, ..view }
     }
 }
 

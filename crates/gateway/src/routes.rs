@@ -75,11 +75,11 @@ fn authorize_call(request: &Request, route: &str) -> Result<(), ApiError> {
 }
 
 async fn get_readiness(State(context): State<Arc<Context>>) -> Result<&'static str, ApiError> {
-    context.health.borrow().check_readiness().map(|()| "ok\n")
+    context.check_readiness().map(|()| "ok\n")
 }
 
 async fn get_metrics(State(context): State<Arc<Context>>) -> impl IntoResponse {
-    let is_ready = context.health.borrow().check_readiness().is_ok();
+    let is_ready = context.check_readiness().is_ok();
     let text = context.metrics.encode_text(&context.capacity, is_ready);
     ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
 }

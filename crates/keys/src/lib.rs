@@ -1,6 +1,7 @@
 //! Opens the key of a client, an auditor or a member's governance, wherever it is stored
 //! (`docs/keys.md`).
 
+mod module;
 mod pem;
 mod secret;
 mod token;
@@ -17,7 +18,7 @@ use kiravale_types::key_file::{parse_key_pem, read_public_key_file};
 use kiravale_types::{PublicKey, SecretKey, Signature};
 
 pub use self::pem::read_key_pem;
-pub use self::token::TokenKey;
+pub use self::token::{RejectedPin, TokenKey};
 pub use self::uri::TokenUri;
 
 /// The path of a key file, or a PKCS#11 URI. It is displayed without a PIN.

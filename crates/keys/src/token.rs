@@ -1,11 +1,11 @@
 //! Signs with an Ed25519 key in a PKCS#11 token.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use anyhow::{Context, Result, bail, ensure};
+use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error as TokenError, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -20,13 +20,13 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::TokenUri;
+use crate::module::{KeySession, Module, ModuleState, name_error};
 use crate::secret::{prompt_for_secret, read_secret_file};
 
 /// A session makes one signature at a time. Small tokens allow 16 sessions in all.
 const MAX_SESSION_COUNT: usize = 8;
 
-/// A module's state belongs to the process, so each is initialized once and never unloaded.
-static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
+static NEXT_POOL_ID: AtomicU64 = AtomicU64::new(0);
 
 /// A key in a PKCS#11 token. It logs in again after the token has lost its sessions.
 pub struct TokenKey {
@@ -35,11 +35,16 @@ pub struct TokenKey {
     permits: Arc<Semaphore>,
 }
 
+/// The error of a login with a wrong PIN. A few of them lock a token, so the caller must not repeat it.
+#[derive(Debug)]
+pub struct RejectedPin;
+
 struct SessionPool {
+    /// The key of its idle sessions in `module`.
+    id: u64,
     uri: TokenUri,
-    module: Pkcs11,
+    module: Arc<Module>,
     login: Mutex<Login>,
-    idle_sessions: Mutex<Vec<KeySession>>,
 }
 
 struct Login {
@@ -49,20 +54,21 @@ struct Login {
     is_rejected: bool,
 }
 
-struct KeySession {
-    session: Session,
-    key: ObjectHandle,
-}
-
 impl TokenKey {
     /// Logs in, and finds the one private key that `uri` matches.
     pub fn open(uri: TokenUri) -> Result<Self> {
-        let module = load_module(uri.get_module_path())?;
-        let login = Mutex::new(Login { pin: read_pin(&module, &uri)?, is_rejected: false });
-        let pool = SessionPool { uri, module, login, idle_sessions: Mutex::default() };
-        let session = pool.open_session()?;
-        let public_key = session.read_public_key()?;
-        pool.idle_sessions.lock().push(session);
+        let module = Module::load_library(uri.get_module_path())?;
+        let pin = read_pin(&module, &uri)?;
+        let login = Mutex::new(Login { pin, is_rejected: false });
+        let id = NEXT_POOL_ID.fetch_add(1, Ordering::Relaxed);
+        let pool = SessionPool { id, uri, module, login };
+        let public_key = {
+            let state = pool.module.lock_state();
+            let session = pool.open_session(&state.library)?;
+            let public_key = session.read_public_key()?;
+            pool.return_session(&state, session);
+            public_key
+        };
         let permits = Arc::new(Semaphore::new(MAX_SESSION_COUNT));
         Ok(Self { public_key, pool: Arc::new(pool), permits })
     }
@@ -94,12 +100,13 @@ impl Signer for TokenKey {
 
 impl SessionPool {
     fn sign_message(&self, public_key: &PublicKey, message: &[u8]) -> Result<Signature> {
-        let idle_session = self.idle_sessions.lock().pop();
-        let signature = match idle_session.map(|session| self.sign_in_session(session, message)) {
-            Some(Ok(signature)) => signature,
-            // A restart of the token, or of the link to it, invalidates its sessions and handles.
-            _ => self.sign_in_session(self.open_session()?, message)?,
-        };
+        let signature = self.sign_in_any_session(message).or_else(|error| {
+            if error.is::<RejectedPin>() {
+                return Err(error);
+            }
+            self.module.reinitialize_library()?;
+            self.sign_in_any_session(message)
+        })?;
         ensure!(
             public_key.verify(message, &signature),
             "the token's signature is invalid for its public key {public_key}"
@@ -107,17 +114,36 @@ impl SessionPool {
         Ok(signature)
     }
 
+    fn sign_in_any_session(&self, message: &[u8]) -> Result<Signature> {
+        let state = self.module.lock_state();
+        let idle_session = state.idle_sessions.lock().get_mut(&self.id).and_then(Vec::pop);
+        match idle_session.map(|session| self.sign_in_session(&state, session, message)) {
+            Some(Ok(signature)) => Ok(signature),
+            // A restart of the token, or of the link to it, invalidates its sessions and handles.
+            _ => self.sign_in_session(&state, self.open_session(&state.library)?, message),
+        }
+    }
+
     /// Only a session that succeeds returns to the pool.
-    fn sign_in_session(&self, session: KeySession, message: &[u8]) -> Result<Signature> {
+    fn sign_in_session(
+        &self,
+        state: &ModuleState,
+        session: KeySession,
+        message: &[u8],
+    ) -> Result<Signature> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
         let bytes = session.session.sign(&mechanism, session.key, message).map_err(name_error)?;
-        self.idle_sessions.lock().push(session);
+        self.return_session(state, session);
         Ok(Signature(bytes[..].try_into().context("the token's signature lacks 64 bytes")?))
     }
 
-    fn open_session(&self) -> Result<KeySession> {
-        let slot = find_slot(&self.module, &self.uri)?;
-        let session = self.module.open_ro_session(slot).map_err(name_error)?;
+    fn return_session(&self, state: &ModuleState, session: KeySession) {
+        state.idle_sessions.lock().entry(self.id).or_default().push(session);
+    }
+
+    fn open_session(&self, library: &Pkcs11) -> Result<KeySession> {
+        let slot = find_slot(library, &self.uri)?;
+        let session = library.open_ro_session(slot).map_err(name_error)?;
         self.login.lock().authenticate_session(&session)?;
         let label = self.uri.get_value("object").map(|label| Attribute::Label(label.to_vec()));
         let id = self.uri.get_value("id").map(|id| Attribute::Id(id.to_vec()));
@@ -127,6 +153,20 @@ impl SessionPool {
         }
     }
 }
+
+impl Drop for SessionPool {
+    fn drop(&mut self) {
+        self.module.lock_state().idle_sessions.lock().remove(&self.id);
+    }
+}
+
+impl fmt::Display for RejectedPin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the token rejected the PIN")
+    }
+}
+
+impl std::error::Error for RejectedPin {}
 
 impl Login {
     fn authenticate_session(&mut self, session: &Session) -> Result<()> {
@@ -139,7 +179,7 @@ impl Login {
             }
         }
         self.is_rejected = true;
-        bail!("the token rejected the PIN")
+        bail!(RejectedPin)
     }
 }
 
@@ -162,21 +202,11 @@ impl KeySession {
     }
 }
 
-fn load_module(path: &Path) -> Result<Pkcs11> {
-    let mut modules = MODULES.lock();
-    if !modules.contains_key(path) {
-        let module = Pkcs11::new(path).with_context(|| format!("cannot load module {path:?}"))?;
-        match module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-            Ok(()) | Err(TokenError::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-            Err(error) => return Err(name_error(error)),
-        }
-        modules.insert(path.to_owned(), module);
-    }
-    Ok(modules[path].clone())
-}
-
-fn read_pin(module: &Pkcs11, uri: &TokenUri) -> Result<Option<AuthPin>> {
-    let token = module.get_token_info(find_slot(module, uri)?).map_err(name_error)?;
+fn read_pin(module: &Module, uri: &TokenUri) -> Result<Option<AuthPin>> {
+    let token = {
+        let library = &module.lock_state().library;
+        library.get_token_info(find_slot(library, uri)?).map_err(name_error)?
+    };
     Ok(Some(match (uri.get_value("pin-value"), uri.get_pin_path()) {
         (Some(pin), _) => str::from_utf8(pin).context("pin-value is not UTF-8")?.into(),
         (None, Some(path)) => read_secret_file(path)?.as_str().into(),
@@ -225,12 +255,4 @@ fn find_keys(
     let mut template = vec![Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS)];
     template.extend(attributes);
     session.find_objects(&template).map_err(name_error)
-}
-
-/// The library's own message is a paragraph of the standard.
-fn name_error(error: TokenError) -> anyhow::Error {
-    match error {
-        TokenError::Pkcs11(code, function) => anyhow!("C_{function:?} failed with {code:?}"),
-        error => error.into(),
-    }
 }

@@ -1,11 +1,12 @@
 //! `kiravale gateway`.
 
+use std::fmt;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use kiravale_client::OutageEvent;
 use kiravale_gateway::{Gateway, GatewayConfig, MAX_PENDING_RECORD_COUNT, TlsIdentity, Tokens};
+use kiravale_keys::RejectedPin;
 use tokio::sync::Notify;
 
 use super::connection::ConnectionArguments;
@@ -41,10 +42,18 @@ pub struct Arguments {
     encryption: EncryptionArguments,
 }
 
+/// The context of a failed start that a service manager must not repeat.
+#[derive(Debug)]
+pub struct RestartRefusal;
+
 pub async fn run_gateway(arguments: &Arguments) -> Result<()> {
     kiravale_node::raise_open_file_limit();
     let tls_paths = arguments.tls_certificate.as_deref().zip(arguments.tls_key.as_deref());
-    let connection = arguments.connection.open_encrypting_connection(&arguments.encryption)?;
+    let connection = arguments.connection.open_encrypting_connection(&arguments.encryption);
+    let connection = connection.map_err(|error| match error.is::<RejectedPin>() {
+        true => error.context(RestartRefusal),
+        false => error,
+    })?;
     let config = GatewayConfig {
         listen_address: arguments.listen_address.clone(),
         tls: tls_paths.map(|(chain, key)| TlsIdentity::read_files(chain, key)).transpose()?,
@@ -53,7 +62,7 @@ pub async fn run_gateway(arguments: &Arguments) -> Result<()> {
         max_pending_records: arguments.max_pending_records as usize,
     };
     let mut signals = StopSignals::install()?;
-    let gateway = Gateway::bind_address(connection.client.clone(), connection.public_key, config)
+    let gateway = Gateway::bind_address(connection.client.clone(), connection.key.clone(), config)
         .await
         .with_context(|| format!("cannot listen on {:?}", arguments.listen_address))?;
     let scheme = if tls_paths.is_some() { "https" } else { "http" };
@@ -65,11 +74,22 @@ pub async fn run_gateway(arguments: &Arguments) -> Result<()> {
         stop.notify_one();
         signals.receive_signal().await
     };
-    let report_outage = |event: &OutageEvent| {
-        let _ = writeln!(io::stderr(), "{}", escape_text(&event.to_string()));
+    let report_event = |event: &str| {
+        let _ = writeln!(io::stderr(), "{}", escape_text(event));
     };
     tokio::select! {
-        () = gateway.serve_until(stop.notified(), report_outage) => Ok(()),
+        () = gateway.serve_until(stop.notified(), report_event) => Ok(()),
         name = wait_for_second_signal => bail!("a second signal ({name}) ended the open calls"),
+    }
+}
+
+impl RestartRefusal {
+    /// `RestartPreventExitStatus` of `deploy/kiravale-gateway.service` lists it.
+    pub const EXIT_CODE: u8 = 8;
+}
+
+impl fmt::Display for RestartRefusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("correct the PIN before the next start, which could lock the token")
     }
 }

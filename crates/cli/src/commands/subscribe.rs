@@ -1,6 +1,7 @@
 //! `kiravale subscribe`.
 
 use std::cell::Cell;
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -34,6 +35,13 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+/// A stop signal has ended a subscription before its `--until`.
+#[derive(Debug)]
+pub struct IncompleteRange {
+    signal_name: &'static str,
+    next_position: Position,
+}
+
 #[derive(serde::Serialize)]
 struct AttributedEntry {
     #[serde(flatten)]
@@ -54,6 +62,7 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
         Some(writer) => connection.client.subscribe_to_streams(start, filter, times, writer),
         None => connection.client.subscribe_between(start, filter, times),
     };
+    let next_position = Cell::new(start);
     let print_updates = async {
         while let Some(update) = updates.try_next().await? {
             while let Err(error) = connection.client.fetch_members(&update.entries).await {
@@ -70,6 +79,7 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
             if !print_json_lines(&entries.collect::<Vec<_>>())? {
                 break;
             }
+            next_position.set(update.next_position);
         }
         Ok(())
     };
@@ -77,6 +87,26 @@ pub async fn print_entries(arguments: &Arguments) -> Result<()> {
     tokio::select! {
         result = print_updates => result,
         never = report_outages(&connection.client, &has_outage) => match never {},
-        _ = signals.receive_signal() => Ok(()),
+        signal_name = signals.receive_signal() => match arguments.filter.until {
+            Some(_) => Err(IncompleteRange { signal_name, next_position: next_position.get() }.into()),
+            None => Ok(()),
+        },
     }
 }
+
+impl IncompleteRange {
+    /// That of an incomplete audit.
+    pub const EXIT_CODE: u8 = 7;
+}
+
+impl fmt::Display for IncompleteRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { signal_name, next_position } = self;
+        write!(
+            formatter,
+            "interrupted by {signal_name} before --until; resume with --start-position {next_position}"
+        )
+    }
+}
+
+impl std::error::Error for IncompleteRange {}

@@ -9,10 +9,10 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::{TryFutureExt, TryStreamExt};
 use kiravale_client::encryption::{DecryptionError, DecryptionReport, EncryptedPayload};
-use kiravale_client::{Error, attachment};
+use kiravale_client::{Error, StreamStatus, attachment};
 use kiravale_types::encoding::format_json;
 use kiravale_types::limits::MAX_TRADE_ID_BYTES;
-use kiravale_types::stream::StreamKey;
+use kiravale_types::stream::{StreamId, StreamKey};
 use kiravale_types::{
     CommitCertificate, Digest, Entry, EntryKind, Position, PublicKey, RequestId, RequestKey,
     check_trade_id,
@@ -43,8 +43,21 @@ struct EntryPage {
     entries: Vec<EntryRow>,
     /// The start of the next page, if there is one.
     next_start: Option<Position>,
-    /// The pending reassignment of the stream that the page lists.
-    reassignment: Option<String>,
+    /// The stream that the page lists.
+    stream: Option<StreamSummary>,
+}
+
+#[derive(Serialize)]
+struct StreamSummary {
+    id: StreamId,
+    /// Its current version and writers, and any pending reassignment.
+    state: String,
+}
+
+#[derive(Serialize)]
+struct ContentSummary {
+    length: usize,
+    digest: Digest,
 }
 
 #[derive(Serialize)]
@@ -61,6 +74,8 @@ struct EntryRow {
     member: Option<String>,
     payload_length: u32,
     payload_digest: Digest,
+    /// That of a decrypted payload. The two fields above describe the recorded bytes.
+    plaintext: Option<ContentSummary>,
     /// The start of the payload, unless it is binary.
     payload_preview: Option<String>,
     is_preview_complete: bool,
@@ -166,6 +181,11 @@ async fn search_stream(
     StreamKey::resolve_name(&parameters.text, &client.get_consortium().get_committee())
         .map_err(|error| (StatusCode::BAD_REQUEST, format!("No entry found: {error}")))?;
     let stream = console.wait_for_read(client.get_stream(&parameters.text)).await?;
+    if stream.version == 0 && parameters.text.parse::<Digest>().is_ok() {
+        let message = "No stream has this name. A stream is found by its name, and not by its id.";
+        return Err((StatusCode::NOT_FOUND, message.to_owned()));
+    }
+    let summary = summarize_stream(&stream);
     let newest = match parameters.parse_start()?.0.checked_sub(1) {
         Some(position) => Some(console.read_certificate(position).await?),
         None => stream.last_record,
@@ -183,11 +203,20 @@ async fn search_stream(
     let previous = entries.last().and_then(|oldest| oldest.find_previous_position(&stream.id));
     let mut page = console.build_page(entries).await?;
     page.next_start = previous.map(Position::next);
-    page.reassignment = stream.pending_reassignment.zip(stream.writers).map(|(pending, writers)| {
-        let (previous_writers, position) = (pending.previous_writers, pending.position);
-        format!("A quorum reassigned the stream from {previous_writers} to {writers} at position {position}")
-    });
+    page.stream = summary;
     Ok(page)
+}
+
+fn summarize_stream(stream: &StreamStatus) -> Option<StreamSummary> {
+    let writers = stream.writers.as_ref()?;
+    let mut state = format!("Version {}, writers {writers}", stream.version);
+    if let Some(pending) = &stream.pending_reassignment {
+        state += &format!(
+            ". A quorum reassigned the stream from {} to {writers} at position {}",
+            pending.previous_writers, pending.position
+        );
+    }
+    Some(StreamSummary { id: stream.id, state })
 }
 
 async fn search_position(
@@ -281,7 +310,7 @@ impl Console {
     async fn build_page(&self, entries: Vec<Entry>) -> Result<Json<EntryPage>, ConsoleError> {
         self.wait_for_read(self.connection.client.fetch_members(&entries)).await?;
         let entries = entries.iter().map(|entry| self.build_row(entry)).collect();
-        Ok(Json(EntryPage { entries, next_start: None, reassignment: None }))
+        Ok(Json(EntryPage { entries, next_start: None, stream: None }))
     }
 
     fn describe_evidence(&self, entry: &Entry) -> Option<String> {
@@ -310,6 +339,8 @@ impl Console {
         let description = description.or_else(|| describe_rejection(entry, &committee));
         let text = if entry.request.get_kind().is_system() { description.as_deref() } else { text };
         let preview = text.map(|text| &text[..text.floor_char_boundary(MAX_PAYLOAD_PREVIEW_BYTES)]);
+        let encryption = EncryptedPayload::from_request(&entry.request)
+            .map(|_| DecryptionReport::describe_result(&plaintext));
         EntryRow {
             position: entry.position,
             height: entry.height.0,
@@ -322,10 +353,13 @@ impl Console {
             client: envelope.client,
             payload_length: envelope.payload_length,
             payload_digest: envelope.payload_digest,
+            plaintext: encryption.and(plaintext.as_ref().ok()).map(|bytes| ContentSummary {
+                length: bytes.len(),
+                digest: Digest::hash_bytes(bytes),
+            }),
             payload_preview: preview.map(str::to_owned),
             is_preview_complete: preview == text,
-            encryption: EncryptedPayload::from_request(&entry.request)
-                .map(|_| DecryptionReport::describe_result(&plaintext)),
+            encryption,
         }
     }
 }

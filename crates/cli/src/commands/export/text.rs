@@ -42,8 +42,11 @@ struct Row<'a> {
 type Plaintext = Option<Result<Bytes, DecryptionError>>;
 
 pub fn append_json_line(entry: &Entry, client: &Client, output: &mut Vec<u8>) {
-    serde_json::to_writer(&mut *output, &Row::new(entry, &decrypt_payload(entry, client), client))
-        .expect("a row always serializes");
+    kiravale_client::write_single_line_json(
+        &mut *output,
+        &Row::new(entry, &decrypt_payload(entry, client), client),
+    )
+    .expect("a row always serializes");
     output.push(b'\n');
 }
 

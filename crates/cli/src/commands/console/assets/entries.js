@@ -22,8 +22,8 @@ const LATEST_NOTE = "Each is verified against a certified head";
 let view = null;
 let pausedUntilMs = 0;
 let entryCount = null;
-/** The position of the entry in the open dialog. */
-let dialogPosition = null;
+/** The entry in the open dialog, or in the last one. */
+let dialogEntry = null;
 let hasEntryReadFailed = false;
 
 export function installSearch() {
@@ -70,6 +70,7 @@ async function refreshLatestEntries() {
   view.isLoading = false;
   if (page.error) return setText("entries-note", `There are newer entries: ${page.error.message}`);
   view.entryCount = end;
+  if (page.entries.some((entry) => entry.kind === "governance")) dispatchEvent(new Event("governance-entry"));
   renderTable("Latest entries", LATEST_NOTE, page.entries);
 }
 
@@ -125,9 +126,11 @@ async function fetchResults({ field, text, starts }) {
   const page = await fetchPage(`api/search/${field}?${new URLSearchParams({ text, start: starts.at(-1) ?? 0 })}`);
   if (view !== ownView) return;
   view.nextStart = page.next_start ?? null;
+  view.stream = page.stream;
+  if (dialogEntry) renderEntryFields(dialogEntry);
   view.hasFailed = page.error instanceof TransientError;
   view.readTime = startTime.toISOString().slice(0, 19).replace("T", " ");
-  renderTable(view.title, page.error?.message ?? [page.reassignment, describePage(page.entries)].filter(Boolean).join(". "), page.entries);
+  renderTable(view.title, page.error?.message ?? [page.stream?.state, describePage(page.entries)].filter(Boolean).join(". "), page.entries);
 }
 
 function describePage(entries) {
@@ -173,7 +176,7 @@ function closeDialog() {
   const dialog = getElement("entry-dialog");
   if (!dialog.open) return;
   dialog.close();
-  if (!document.activeElement.closest("header, main")) focusRow(formatNumber(dialogPosition));
+  if (!document.activeElement.closest("header, main")) focusRow(formatNumber(dialogEntry.position));
 }
 
 async function renderDialog(position) {
@@ -202,34 +205,58 @@ function createRow(entry) {
   );
 }
 
-function showEntry(entry) {
-  dialogPosition = entry.position;
-  setBanner("entry-error", "");
-  getElement("ledger-link").href = formatAddress(getLedgerPage(entry.position + 1));
-  setText("entry-title", `Entry ${formatNumber(entry.position)}`);
-  getElement("entry-link").href = formatAddress({ entry: entry.position });
+/** An entry shows a stream as of its own position, and only a search knows the stream's current writers. */
+function listStreamFields(entry) {
+  return entry.streams.flatMap((text) => {
+    const isSearched = view.stream && text.startsWith(view.stream.id);
+    const field = [`${isSearched ? "Searched stream" : "Stream"} at this entry`, text, "code"];
+    return isSearched ? [field, ["Searched stream now", view.stream.state]] : [field];
+  });
+}
+
+function listPayloadFields(entry) {
+  const createFields = (name, length, digest, note = "") => [[name, `${formatNumber(length)} bytes${note}`], [`${name} SHA-256`, digest, "code"]];
+  const previewNote = entry.is_preview_complete ? "" : ", of which the start is shown";
+  if (entry.kind === "rejection") return createFields("Unrecorded payload", entry.payload_length, entry.payload_digest);
+  if (!entry.encryption) return createFields("Payload", entry.payload_length, entry.payload_digest, previewNote);
+  const plaintextFields = entry.plaintext ? createFields("Plaintext", entry.plaintext.length, entry.plaintext.digest, previewNote) : [];
+  return [...plaintextFields, ...createFields("Ciphertext", entry.payload_length, entry.payload_digest)];
+}
+
+function renderEntryFields(entry) {
   const fields = [
     ["Time", entry.time],
     ["Block height", formatNumber(entry.height)],
     ["Kind", entry.kind],
     ["Trade", entry.trade_id],
     [entry.kind === "evidence" ? "Reported by" : "Member", entry.member],
-    ...entry.streams.map((text) => ["Stream", text, "code"]),
+    ...listStreamFields(entry),
     ["Request id", entry.request_id, "code"],
     ["Signer's key", entry.client, "code"],
-    ["Payload", `${formatNumber(entry.payload_length)} bytes${entry.is_preview_complete ? "" : ", of which the start is shown"}`],
-    ["Payload SHA-256", entry.payload_digest, "code"],
+    ...listPayloadFields(entry),
     ["Encryption", ENCRYPTION_DESCRIPTIONS[entry.encryption]],
   ];
   const items = fields
     .filter(([, value]) => value)
     .flatMap(([name, value, className]) => [createElement("dt", "", name), createElement("dd", className ?? "", value)]);
   getElement("entry-fields").replaceChildren(...items);
+}
+
+function showEntry(entry) {
+  dialogEntry = entry;
+  setBanner("entry-error", "");
+  getElement("ledger-link").href = formatAddress(getLedgerPage(entry.position + 1));
+  setText("entry-title", `Entry ${formatNumber(entry.position)}`);
+  getElement("entry-link").href = formatAddress({ entry: entry.position });
+  getElement("entry-rejection").hidden = entry.kind !== "rejection";
+  getElement("entry-proof").classList.toggle("good", entry.kind !== "rejection");
+  renderEntryFields(entry);
   setText("entry-payload", entry.payload_preview?.replaceAll("\r\n", "\n") ?? (["encrypted", "unattributed", "undecryptable"].includes(entry.encryption) ? `(${entry.encryption})` : "(binary)"));
-  const files = [["certificate", "json"], ...(entry.kind === "rejection" ? [] : [["payload", "bin"]]), ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
-  const buttons = files.map(([name, extension]) =>
+  const payloadName = entry.encryption && !entry.plaintext ? "ciphertext" : "payload";
+  const files = [["certificate", "json"], ...(entry.kind === "rejection" ? [] : [[payloadName, "bin", "payload"]]), ...(entry.kind === "evidence" ? [["evidence", "json"]] : [])];
+  const buttons = files.map(([name, extension, route = name]) =>
     createButton("", `Download ${name}`, () =>
-      downloadFile(`api/entries/${entry.position}/${name}`, `${name}-${entry.position}.${extension}`).then(
+      downloadFile(`api/entries/${entry.position}/${route}`, `${name}-${entry.position}.${extension}`).then(
         () => setBanner("download-error", ""),
         (error) => setBanner("download-error", error.message),
       ),

@@ -43,6 +43,8 @@ function renderAge() {
   if (cause) renderUnknownMode();
 }
 
+// It may have opened or passed a proposal.
+addEventListener("governance-entry", () => (governanceRequestedAtMs = 0));
 addEventListener("hashchange", storeSessionToken);
 document.addEventListener("visibilitychange", renderAge);
 setInterval(renderAge, POLL_INTERVAL_MS);
