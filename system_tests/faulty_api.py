@@ -1,4 +1,5 @@
-"""A proxy with a validator's key, which edits or drops that validator's API responses."""
+"""A proxy with a validator's key, which edits or drops that validator's API responses, and one
+that delays requests."""
 
 import json
 import select
@@ -6,6 +7,7 @@ import socket
 import socketserver
 import ssl
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -74,3 +76,42 @@ def relay_connection(
         if not data:
             return
         (upstream if source is client else client).sendall(data)
+
+
+@contextmanager
+def delay_requests(devnet: Devnet, is_open: threading.Event) -> Iterator[str]:
+    """Yields the `--genesis` option for TCP proxies that hold a client's bytes until `is_open`."""
+
+    def forward_bytes(source: socket.socket, target: socket.socket, is_request: bool) -> None:
+        with suppress(OSError):
+            while data := source.recv(65536):
+                is_delayed = is_request and not is_open.is_set()
+                if is_delayed:
+                    is_open.wait()
+                target.sendall(data)
+                if is_delayed:
+                    # The validator gets the delayed request before the client's cancellation of it.
+                    time.sleep(1)
+            target.shutdown(socket.SHUT_WR)
+
+    def start_proxy(validator: int) -> int:
+        class Handler(socketserver.BaseRequestHandler):
+            def handle(self) -> None:
+                with devnet.connect_to_api(validator) as upstream:
+                    arguments = [upstream, self.request, False]
+                    threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
+                    forward_bytes(self.request, upstream, True)
+
+        server = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.05]).start()
+        stack.callback(server.shutdown)
+        return server.server_address[1]
+
+    genesis = json.loads((devnet.path / "genesis.json").read_text())
+    with ExitStack() as stack:
+        for validator, member in enumerate(genesis["members"]):
+            member["validator"]["api_address"] = f"127.0.0.1:{start_proxy(validator)}"
+        path = devnet.working_directory / "delayed-genesis.json"
+        path.write_text(json.dumps(genesis))
+        yield f"--genesis={path}"

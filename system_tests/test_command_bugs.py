@@ -95,7 +95,6 @@ def test_an_auditor_gets_the_certificate_of_a_rejection(devnet: Devnet) -> None:
     assert result.returncode == 5, result.stderr
 
 
-@mark_open_bug("K904")
 def test_the_timeout_of_a_file_names_an_exhausted_quota(devnet: Devnet) -> None:
     quota = "--refill-mb-per-day 0 --capacity-mb 0"
     devnet.pass_proposal(f"propose set-quota --member member-3 {quota}", [0, 1, 2])
@@ -104,4 +103,4 @@ def test_the_timeout_of_a_file_names_an_exhausted_quota(devnet: Devnet) -> None:
     options = ("--import-id=K904", "--timeout-s=3", f"--key={devnet.path}/keys/client-3.key")
     error = devnet.run_failing_command("submit", "--file=row.jsonl", *options)
     assert "timeout" in error
-    require_promise("QuotaExhausted" in error, error)
+    assert "QuotaExhausted" in error

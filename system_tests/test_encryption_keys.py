@@ -1,6 +1,10 @@
 """Which keys open a record: docs/confidentiality.md, and the runbook for a stolen key."""
 
+import base64
 import json
+import re
+import struct
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
@@ -8,8 +12,7 @@ from uuid import uuid4
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
-from system_tests.faulty_api import ResponseEditor, edit_responses
+from system_tests.faulty_api import ResponseEditor, delay_requests, edit_responses
 from system_tests.gateway import OPENAPI, Gateway
 from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet, pause_processes, wait_until
 from system_tests.test_confidentiality import SUBMIT, export_rows, get_position, register_key
@@ -182,17 +185,102 @@ def test_the_senders_name_is_ambiguous_if_an_auditor_has_it(new_devnet: Devnet) 
     assert devnet.run_json_command("get", position, reader_key)["plaintext"] == "x"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K680")
-def test_another_plaintext_under_a_rejected_id_is_a_conflict(
-    devnet: Devnet, member_keys: list[str]
-) -> None:
+def test_another_plaintext_under_a_rejected_id_is_a_conflict(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    # Two contents have the same tag once in 1,024 cases, so the key and the ids are fixed.
+    key = base64.b64encode(bytes.fromhex("302e020100300506032b656e04220420") + bytes(range(32)))
+    devnet.run_script(f"base64 -d <<< {key.decode()} | openssl pkey -inform DER -out fixed.pem")
+    governance_key = f"--key={devnet.get_governance_key(0)}"
+    devnet.run_json_command("governance", governance_key, "register-encryption-key", "fixed.pem")
+    for member in [1, 2]:
+        register_key(devnet, member)
     update = {"recipients": ["member-1"], "streams": [{"name": "once", "expected_version": 0}]}
-    with Gateway(devnet, member_keys[0]) as gateway:
+    changes: list[dict[str, Any]] = [{}, {"payload": "other"}, {"recipients": ["member-2"]}, {}]
+
+    def list_errors(gateway: Gateway) -> list[str]:
+        return [gateway.submit_record("loser", 409, **update | it)["error"] for it in changes]
+
+    with Gateway(devnet, "--encryption-key=fixed.pem") as gateway:
         gateway.submit_record("winner", 200, **update)
-        outcomes = [gateway.submit_record("loser", 409, payload=it, **update) for it in "ab"]
-    assert outcomes[0]["error"] == "stream_rejected"
-    if outcomes[1]["error"] != "conflict":
-        pytest.fail("another plaintext of equal length has the rejection of the first")
+        errors = list_errors(gateway)
+    assert errors == ["stream_rejected", *["conflict_with_rejection"] * 2, "stream_rejected"]
+    register_key(devnet, 1)
+    with Gateway(devnet, "--encryption-key=fixed.pem") as gateway:
+        assert list_errors(gateway) == errors
+
+
+def test_a_copy_that_arrives_after_a_replacement_is_not_recorded(new_devnet: Devnet) -> None:
+    devnet, is_open = new_devnet, threading.Event()
+    sender_key, old_key = register_key(devnet, 0), register_key(devnet, 1)
+    is_open.set()
+    with (
+        delay_requests(devnet, is_open) as genesis,
+        Gateway(devnet, sender_key, genesis, f"--timeout-s={TIMEOUT_S}") as gateway,
+        ThreadPoolExecutor() as pool,
+    ):
+        gateway.submit_record("earlier", recipients=["member-1"])
+        is_open.clear()
+        call = pool.submit(gateway.submit_record, "delayed", recipients=["member-1"])
+        try:
+            new_key = register_key(devnet, 1)
+        finally:
+            is_open.set()
+        position = call.result()["position"]
+    states = [read_state(devnet, position, key) for key in [old_key, new_key]]
+    assert states == ["encrypted", "decrypted"]
+
+
+def test_a_new_governance_key_ends_the_thiefs_encryption_key(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    sender_key, thief_key = register_key(devnet, 0), register_key(devnet, 1)
+    devnet.run_json_command("keygen", "next.key")
+    devnet.run_json_command("keygen", "--encryption", "next.pem")
+    governance_key, names = f"--key={devnet.get_governance_key(1)}", ["member-1"]
+    with Gateway(devnet, sender_key, "--timeout-s=120") as gateway, ThreadPoolExecutor() as pool:
+        pending = pool.submit(gateway.submit_record, "pending", recipients=names, after="later")
+        wait_until(lambda: gateway.get_usage("pending_records") or None)
+        gateway.submit_record("earlier", recipients=names)
+        devnet.run_json_command("governance", governance_key, "replace-key", "next.key")
+        gateway.submit_record("later", is_plain=True)
+        refusal = gateway.submit_record("refused", 400, recipients=names)
+        assert "no registered encryption key" in refusal["message"]
+        devnet.run_json_command(
+            "governance", "--key=next.key", "register-encryption-key", "next.pem"
+        )
+        position = pending.result()["position"]
+    states = [read_state(devnet, position, it) for it in [thief_key, "--encryption-key=next.pem"]]
+    assert states == ["encrypted", "decrypted"]
+
+
+def test_one_validator_cannot_end_the_wait_for_senders(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    register_auditor_key(devnet, "auditor-0")
+    devnet.run_json_command("keygen", "--encryption", "next.pem")
+    keys = [f"--key={devnet.get_governance_key(member)}" for member in range(3)]
+    action = ("register-encryption-key", "next.pem", "--auditor=auditor-0")
+    proposals = [devnet.run_json_command("governance", key, *action) for key in keys[:2]]
+    devnet.run_json_command("governance", keys[1], "approve", proposals[0]["proposal"])
+    executed, open_position = [struct.pack("<Q", it["position"]) for it in proposals]
+    edit_counts = []
+
+    def replace_position(_: bytes, response: bytes) -> bytes:
+        """The equal proposal that stays open gets the position, and so the id, of the other."""
+        pattern = re.escape(open_position) + rb"(?=.{6}auditor-0)"
+        response, count = re.subn(pattern, lambda _: executed, response, flags=re.DOTALL)
+        edit_counts.append(count)
+        return response
+
+    def delay_response(_: bytes, response: bytes) -> bytes:
+        time.sleep(0.2)
+        return response
+
+    editors: dict[int, ResponseEditor] = {
+        it: replace_position if it == 2 else delay_response for it in range(4)
+    }
+    with edit_responses(devnet, editors) as genesis:
+        command = ("kiravale", "governance", keys[2], genesis, "approve", proposals[0]["proposal"])
+        assert "Waiting" in devnet.run_process(command, 0).stderr
+    assert any(edit_counts)
 
 
 def test_no_error_prints_the_pin_of_a_misplaced_uri(devnet: Devnet) -> None:
@@ -211,7 +299,6 @@ def test_no_error_prints_the_pin_of_a_misplaced_uri(devnet: Devnet) -> None:
     assert PIN not in devnet.run_script(f"KIRAVALE_KEY='{URI}' kiravale get --help")
 
 
-@mark_open_bug("K925")
 def test_a_stopped_record_does_not_delay_another_certificate(new_devnet: Devnet) -> None:
     devnet = new_devnet
     sender_key = register_key(devnet, 0)
@@ -236,7 +323,7 @@ def test_a_stopped_record_does_not_delay_another_certificate(new_devnet: Devnet)
                 replica.submit_record("before recorded", is_plain=True)
                 replica.submit_record("recorded", recipients=["auditor-0"], after="before recorded")
                 pass_action(devnet, "propose", "remove-auditor", "auditor-0")
-            require_promise(wait([call], 10).done, "the recorded request has no answer")
+            assert wait([call], 10).done, "the recorded request has no answer"
             assert call.result() == 200
         finally:
             gateway.kill_process()

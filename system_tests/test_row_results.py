@@ -131,19 +131,44 @@ def test_an_after_that_names_a_rejected_row_fails_only_its_row(devnet: Devnet) -
     assert [it["position"] is None for it in results] == [True] * (len(rows) - 1) + [False]
 
 
-@mark_open_bug("L1")
 def test_rows_that_release_0_3_0_imported_are_not_recorded_again(devnet: Devnet) -> None:
     # That release derived the id from the kind, the trade id, the payload and a repetition count.
-    content = b"kiravale/row-id/v1\0\3\2L1x" + bytes(8)
-    digest = bytearray(hashlib.sha256(content).digest()[:16])
-    digest[6], digest[8] = digest[6] & 0x0F | 0x80, digest[8] & 0x3F | 0x80
-    row = build_row("L1", request_id=str(UUID(bytes=bytes(digest))))
+    row = build_row("L1", request_id=str(derive_earlier_id("row-id", b"\3\2L1x" + bytes(8))))
     assert submit_rows(devnet, [row])[0].returncode == 0
     del row["request_id"]
     submit_rows(devnet, [row], "--import-id=L1")
     count = devnet.run_command("kiravale", "export").count('"trade_id":"L1"')
-    assert count > 0
-    require_promise(count == 1, f"the row has {count} records")
+    assert count == 1
+
+
+def derive_earlier_id(domain: str, content: bytes) -> UUID:
+    digest = bytearray(hashlib.sha256(f"kiravale/{domain}/v1\0".encode() + content).digest()[:16])
+    digest[6], digest[8] = digest[6] & 0x0F | 0x80, digest[8] & 0x3F | 0x80
+    return UUID(bytes=bytes(digest))
+
+
+def test_a_converted_copy_of_an_interrupted_earlier_import_is_refused(devnet: Devnet) -> None:
+    request_id = str(derive_earlier_id("row-id", b"\3\4L1-2a\r\nb" + bytes(8)))
+    recorded = build_row("L1-2", "a\r\nb", request_id=request_id)
+    assert submit_rows(devnet, [recorded])[0].returncode == 0
+    rows = [build_row("L1-2", it, request_id=None) for it in ["c", "a\nb"]]
+    process, _ = submit_rows(devnet, rows, "--import-id=L1-2")
+    assert process.returncode == 1
+    assert (
+        f"line 2: the row is identical to the record with request_id {request_id}" in process.stderr
+    )
+    rows[1]["request_id"] = request_id
+    process, results = submit_rows(devnet, rows, "--import-id=L1-2")
+    assert [it["is_new"] for it in results] == [True, False], process
+    assert devnet.run_command("kiravale", "export").count('"trade_id":"L1-2"') == 2
+
+
+def test_a_converted_copy_of_a_rejected_row_has_its_rejection(devnet: Devnet) -> None:
+    rows = [build_row("rejected", "a\nb", stream="rejected", expected_version=7)]
+    outcomes = [submit_rows(devnet, it) for it in [convert_line_ends(rows), rows]]
+    assert [process.returncode for process, _ in outcomes] == [5, 5]
+    assert outcomes[0][1] == outcomes[1][1]
+    assert submit_rows(devnet, [rows[0] | {"payload": "a\nc"}])[0].returncode == 1
 
 
 def test_a_file_names_a_member_that_its_host_does_not_know_yet(new_devnet: Devnet) -> None:
@@ -184,7 +209,6 @@ def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) 
     assert 900 <= lifetime_s < 86_400
 
 
-@mark_open_bug("L5")
 def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: Devnet) -> None:
     devnet.environment["SOFTHSM2_CONF"] = str(devnet.working_directory / "tokens.conf")
     devnet.run_script(f"""
@@ -199,4 +223,4 @@ def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: D
             FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f "$now" \\
                 kiravale submit --file {path} --key '{uri}' --json | jq .new_count
         done""")
-    require_promise(output.split() == ["1", "0"], f"the runs have {output.split()} new rows")
+    assert output.split() == ["1", "0"]

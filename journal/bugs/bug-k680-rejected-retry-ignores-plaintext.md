@@ -1,17 +1,28 @@
-# K680 (open): another plaintext under a rejected id gets the old rejection
+# K680: another plaintext under a rejected id got the old rejection
 
 Found by a model-made test.
 
-**Symptom.** The retry of a rejected encrypted record gets that rejection, and no conflict, if its plaintext or
-recipients differ and its length does not. Nothing is recorded either way.
+**Symptom.** The retry of a rejected encrypted record got that rejection, and no conflict, if its plaintext or
+recipients differed and its length did not. Nothing is recorded either way.
 
 **Cause.** A rejection keeps only the digest and the length of a randomized ciphertext.
 
-**Fix.** None. No attempt was built.
+**Fix.** The low 18 bits of an encrypted update's `expires_at` are a tag: a public marker of 8 bits, and 10 bits of a keyed hash of the plaintext and the
+names. It works on both protocols, with every signer, and after a recipient's key is replaced.
 
-**Test.** `test_another_plaintext_under_a_rejected_id_is_a_conflict` in `system_tests/test_encryption_keys.py` is an
-expected failure.
+**What remains.** Another content passes once in 1,024 cases. A rejection from release 0.4.0, or from a client with a lifetime below 5 minutes, is still compared by its
+length, and one in 256 of the former seems to have a tag, so that its true retry is a conflict with that rejection. Each further bit would double the delay of the expiry.
 
-**Not chosen.** Deterministic encryption needs HPKE with a chosen ephemeral key, which the library does not offer, and
-would turn a true retry into a conflict after a key replacement and for each existing rejection. A keyed commitment in
-the envelope needs a new request format.
+**Not chosen,** all by analysis:
+
+| Carrier | Obstacle |
+|---|---|
+| A new envelope field, or a rejection with a payload | Readers of 0.4.0 could not parse the ledger |
+| The nonce of the name proof | Only the creation of a stream without an owner has one |
+| A label in `after` | An update with a predecessor has none |
+| Deterministic encryption | It needs an HPKE of our own, the recipients' keys at the time of the rejection, and still a marker |
+
+**Test.** `test_another_plaintext_under_a_rejected_id_is_a_conflict` in `system_tests/test_encryption_keys.py`, which fails without the fix, and the seeded
+`a_tag_never_excludes_its_content_and_excludes_nearly_all_other`.
+
+**Cost.** An encrypted stream update expires up to 262 s later, and its plaintext is hashed once more (unmeasured).

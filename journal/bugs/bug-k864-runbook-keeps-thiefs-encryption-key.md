@@ -4,16 +4,15 @@ Found by a model-made test.
 
 **Symptom.** The thief registered its own encryption key. `replace-key` and the runbook's checks left it in place.
 
-**Cause.** The runbook predates encryption keys.
+**Cause.** The encryption key outlived the governance key that had vouched for it.
 
-**Fix.** The runbook registers the member's encryption key again after every such theft, says how to do so if the thief
-has used up the day's registrations, and has a row for a stolen encryption key. `replace-key` prints that step. No block
-rule changed: `replace-key` alone still leaves the thief's key, as it leaves the thief's clients.
+**Fix.** From protocol 5, the replacement of a governance key ends its member's encryption key (G8), and `replace-key` waits for the senders. The day's count of
+registrations stays, because clients of 0.4.0 would refuse an eleventh entry. A pending record resumes once the member has registered a key.
 
-**Test.** `test_the_runbook_ends_the_access_of_a_governance_key_thief` in `system_tests/test_encryption_keys.py`.
+**Failed attempt.** A step in the runbook, which left the leak as the default. It is still all that protocol 4 has.
 
-**Cost.** One more step in the runbook.
+**Test.** `test_a_new_governance_key_ends_the_thiefs_encryption_key` in `system_tests/test_encryption_keys.py`, which fails without the fix, and the seeded test of
+[K924](bug-k924-old-copy-after-an-outage.md).
 
-**Not chosen.** Deleting the encryption key at each `replace-key`: the ledger cannot distinguish a theft from a routine
-rotation, each of which would then stop all records for that member. Printing the current key: the replaced key can read
-the registry only before the replacement, and the thief can register after that read.
+**Cost.** The ledger cannot distinguish a theft from a routine replacement. After either, new confidential records for and from the member are refused until it registers
+its key again, and `replace-key` takes 11 s if it had one.

@@ -1,11 +1,13 @@
-# K904: the timeout of `submit --file` names no refusal (open)
+# K904: the timeout of `submit --file` named no refusal
 
 **Found by.** A model-made test on real processes.
 
-**Symptom.** With an exhausted quota it says only "timeout".
+**Symptom.** With an exhausted quota it said only "timeout".
 
-**Cause.** The rows go through a second client, and the error reads the last failure of the first.
+**Cause.** The rows went through a second client, and the error read the last failure of the first.
 
-**Fix.** None was tried yet.
+**Fix.** The command has one client.
 
-**Test.** `test_the_timeout_of_a_file_names_an_exhausted_quota` in `system_tests/test_command_bugs.py` is the expected failure.
+**Test.** `test_the_timeout_of_a_file_names_an_exhausted_quota` in `system_tests/test_command_bugs.py`, which fails without the fix.
+
+**Cost.** None known.

@@ -1,12 +1,17 @@
-# L5: concurrent imports with a PKCS#11 key both report a row as new (open)
+# L5: concurrent imports with a PKCS#11 key both reported a row as new
 
 **Found by** a model-made test of release 0.4.0.
 
-**Symptom.** The counts of new rows add up to more than the file has. Each row is recorded once.
+**Symptom.** The counts of new rows added up to more than the file has. Each row was recorded once.
 
-**Cause.** A token's signatures are deterministic, and runs that sign in one millisecond have equal envelopes.
+**Cause.** A token's signatures are deterministic, and runs that signed in one millisecond had equal envelopes.
 
-**Fix.** None yet.
+**Fix.** With a token, each `expires_at` of a run has that run's random value modulo 2^20 (`Signer::choose_expiry`). Two runs can have equal
+envelopes only if they draw the same value, once in a million pairs.
 
-**Test.** `test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks` in `system_tests/test_row_results.py`, which freezes the clock. It is
-an expected failure.
+**Not chosen.** A random label: the opening record and a row with an `after` have no free one. A random offset: the runs' clocks differ by
+another amount for each row, so a large file would collide far more often.
+
+**Test.** `test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks` in `system_tests/test_row_results.py`, which freezes the clock.
+
+**Cost.** A row that a token signs expires up to 18 minutes later.

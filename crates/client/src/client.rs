@@ -392,6 +392,7 @@ impl Client {
         record.check_confidentiality(!config.encryption_keys.is_empty())?;
         let streams = self.resolve_updates(&record).await?;
         let Record { request_id, kind, trade_id, payload, after, recipients, .. } = record;
+        let plaintext = payload.clone();
         consortium.check_author(signer.get_public_key(), kind)?;
         kind.check_trade_id(&trade_id)?;
         let (payload, selected_keys) = match recipients {
@@ -406,7 +407,11 @@ impl Client {
             }
             after => after,
         };
-        let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
+        let expires_at = signer.choose_expiry(expires_at);
+        let mut content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
+        if let Some(keys) = selected_keys.as_ref().filter(|_| !streams.is_empty()) {
+            content.expires_at = self.get_identity().tag_expiry(&content, &plaintext, keys);
+        }
         let ledger_id = *consortium.get_ledger_id();
         let envelope =
             Envelope { streams, ..Envelope::new(ledger_id, signer.get_public_key(), &content)? };

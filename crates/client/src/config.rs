@@ -8,7 +8,7 @@ use futures::future::{self, BoxFuture};
 use kiravale_network::socket::{DialTimeouts, connect_stream_within};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::receipt::SignedReceipt;
-use kiravale_types::{PublicKey, SecretKey, Signature, ValidatorIndex};
+use kiravale_types::{PublicKey, SecretKey, Signature, Timestamp, ValidatorIndex};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{EncryptionKey, Error};
@@ -81,6 +81,12 @@ pub trait Signer: Send + Sync {
 
     /// Signs `message` with pure Ed25519. A failure should be [`Error::Signer`].
     fn sign_message<'a>(&'a self, message: &'a [u8]) -> BoxFuture<'a, Result<Signature, Error>>;
+
+    /// Returns the `expires_at` of a new request, which is at least `min_expiry`. A deterministic signer can
+    /// choose it so that its requests differ from those of another copy of its key.
+    fn choose_expiry(&self, min_expiry: Timestamp) -> Timestamp {
+        min_expiry
+    }
 }
 
 /// Opens byte streams to validators. The SDK runs TLS on top, so a connector is not trusted.

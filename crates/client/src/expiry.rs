@@ -30,11 +30,13 @@ pub(crate) struct ExpiryResolver {
     /// Held during a bulk look-up.
     bulk_lookup_lock: Mutex<()>,
     single_lookup_permits: Semaphore,
+    /// The entry count of a recent head, and when it was read. Its lock lets only one request read it.
+    recent_end: Mutex<Option<(Instant, Result<Position, Error>)>>,
 }
 
 struct AbsenceQuery {
     request_id: RequestId,
-    /// The request cannot be recorded at or after this position.
+    /// The look-up covers at least the entries before this position.
     end: Position,
     is_absent: oneshot::Sender<bool>,
 }
@@ -46,6 +48,7 @@ impl ExpiryResolver {
             latest_header: Mutex::default(),
             queries: Default::default(),
             bulk_lookup_lock: Mutex::default(),
+            recent_end: Mutex::default(),
             single_lookup_permits: Semaphore::new(MAX_SINGLE_LOOKUP_COUNT),
         }
     }
@@ -80,6 +83,39 @@ impl ExpiryResolver {
                 }
             }
         }
+    }
+
+    /// Returns the outcome of `request`, which the client has signed, if its id has an entry so far or a
+    /// quorum refuses the key. Concurrent calls share their look-ups.
+    pub async fn find_outcome(
+        &self,
+        request: &Request,
+    ) -> Option<Result<CommitCertificate, Error>> {
+        let key = request.get_key();
+        match self.read_recent_end().await {
+            Ok(end) if end.0 == 0 || self.prove_absence(key.request_id, end).await => return None,
+            Ok(_) => {}
+            Err(error) => return Some(Err(error)),
+        }
+        let _permit = self.single_lookup_permits.acquire().await;
+        let certificate = self.reader.get_outcome(key, None).await.ok()?.into_certificate()?;
+        Some(check_content(request, certificate))
+    }
+
+    /// Returns 0 during an outage, and fails only once a quorum refuses the key.
+    async fn read_recent_end(&self) -> Result<Position, Error> {
+        let mut recent_end = self.recent_end.lock().await;
+        if let Some((read_at, end)) = &*recent_end
+            && read_at.elapsed() < RETRY_DELAY
+        {
+            return end.clone();
+        }
+        let end = match self.reader.get_latest_head().await {
+            Ok(head) => Ok(Position(head.map_or(0, |head| head.header.entry_count))),
+            Err(error) => self.reader.check_token_refusal(error).await.map(|()| Position(0)),
+        };
+        *recent_end = Some((Instant::now(), end.clone()));
+        end
     }
 
     /// Returns a certified header later than `expires_at`, or `None` once `key` is recorded.

@@ -40,10 +40,9 @@ pub(crate) struct KeyRenewal {
     withheld_ids: HashSet<RequestId>,
     /// That of the first of `withheld_jobs`.
     renewal: Option<BoxFuture<'static, Option<SignedRecord>>>,
-    /// The jobs that cannot be encrypted again. They are never sent, but an earlier copy may be recorded.
+    /// The jobs that cannot be encrypted again so far. They are not sent, but an earlier copy may be recorded.
     stopped_jobs: BTreeMap<u64, Job>,
-    outcome_queries: FuturesUnordered<BoxFuture<'static, (u64, Outcome)>>,
-    /// Its queries can last until `expires_at`, so it is not that of the submitter.
+    outcome_queries: FuturesUnordered<BoxFuture<'static, (u64, Option<Outcome>)>>,
     resolver: Arc<ExpiryResolver>,
 }
 
@@ -118,7 +117,12 @@ impl KeyRenewal {
             && let Poll::Ready(Some((index, outcome))) =
                 self.outcome_queries.poll_next_unpin(context)
         {
-            return Poll::Ready(self.stopped_jobs.remove(&index).map(|job| (job, outcome)));
+            let job = self.stopped_jobs.remove(&index).expect("each query has a job");
+            let Some(outcome) = outcome else {
+                self.withhold_job(job);
+                return Poll::Ready(None);
+            };
+            return Poll::Ready(Some((job, outcome)));
         }
         let Some(job) = self.withheld_jobs.front() else { return Poll::Pending };
         let renewal = self.renewal.get_or_insert_with(|| {
@@ -155,7 +159,7 @@ impl KeyRenewal {
 
     fn stop_job(&mut self, job: Job) {
         let index = self.stopped_jobs.keys().next_back().map_or(0, |last| last + 1);
-        let query = self.resolver.clone().resolve_request(job.record.request.clone());
+        let query = watch_record(self.reader.clone(), self.resolver.clone(), job.record.clone());
         self.outcome_queries.push(query.map(move |outcome| (index, outcome)).boxed());
         self.stopped_jobs.insert(index, job);
     }
@@ -170,6 +174,29 @@ impl KeyRenewal {
 /// The submitter only looks up the outcome of such a request.
 fn is_expired(record: &SignedRecord) -> bool {
     record.request.get_expires_at() < Timestamp::read_system_clock()
+}
+
+/// Returns the outcome of the stopped `record`, or `None` once its recipients have keys again.
+async fn watch_record(
+    reader: Arc<Reader>,
+    resolver: Arc<ExpiryResolver>,
+    record: SignedRecord,
+) -> Option<Outcome> {
+    while !is_expired(&record) {
+        if let Some(outcome) = resolver.find_outcome(&record.request).await {
+            return Some(outcome);
+        }
+        reader.refresh_directory();
+        sleep(RETRY_DELAY).await;
+        let directory = reader.pool.identity.directory_cache.get_current_directory();
+        if directory
+            .zip(record.selected_keys.as_ref())
+            .is_some_and(|(it, keys)| it.can_encrypt(keys))
+        {
+            return None;
+        }
+    }
+    Some(resolver.resolve_request(record.request).await)
 }
 
 /// Returns a copy of `record` that the submitter may hold, or `None` if none can be built.

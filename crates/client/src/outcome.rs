@@ -6,7 +6,6 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use kiravale_types::CommitCertificate;
-use kiravale_types::row_content::normalize_line_ends;
 use kiravale_types::stream::{EnvelopeUpdate, StreamUpdate};
 use tokio::sync::{mpsc, oneshot};
 
@@ -92,16 +91,9 @@ pub(crate) fn compare_content(
     certificate: CommitCertificate,
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
-    let has_same_text = || {
-        let payload =
-            identity.consortium.decrypt_payload(request, &identity.config.encryption_keys);
-        payload.is_ok_and(|payload| {
-            normalize_line_ends(&payload) == normalize_line_ends(&record.payload)
-                && identity.has_same_payload(&Record { payload, ..record.clone() }, request)
-        })
-    };
     if (request.get_envelope_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
-        && (identity.has_same_payload(record, request) || ignores_line_ends && has_same_text())
+        && (identity.has_same_payload(record, request)
+            || ignores_line_ends && identity.has_same_text(record, request))
         && let Ok(updates) = StreamUpdate::resolve_all(
             &record.streams,
             &identity.consortium.get_committee(),

@@ -44,6 +44,8 @@ pub enum SkipReason {
     TradeId(TradeIdError),
     /// No entry satisfies its `after`.
     AfterMissing,
+    /// Its payload is encrypted for a retired key (G8).
+    RetiredRecipient,
     /// It is a governance entry that is not valid at this position.
     Governance(GovernanceError),
     /// It is a governance entry beyond its signer's limit for one block.

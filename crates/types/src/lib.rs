@@ -14,6 +14,7 @@ mod committee;
 mod conduct;
 mod digest;
 pub mod encoding;
+pub mod encrypted_payload;
 pub mod evidence;
 pub mod fixtures;
 mod generational_cache;

@@ -17,3 +17,14 @@ pub fn normalize_line_ends(payload: &[u8]) -> Cow<'_, [u8]> {
     }
     normalized.into()
 }
+
+/// Returns the other forms that a conversion of all line ends can give a UTF-8 `payload`: with LF,
+/// CRLF, CR and CR CR LF. A payload of one line has none.
+pub fn list_line_end_forms(payload: &[u8]) -> Vec<Vec<u8>> {
+    let normalized = normalize_line_ends(payload);
+    let Some(Ok(text)) = normalized.contains(&b'\n').then(|| str::from_utf8(&normalized)) else {
+        return Vec::new();
+    };
+    let forms = ["\n", "\r\n", "\r", "\r\r\n"].map(|it| text.replace('\n', it).into_bytes());
+    forms.into_iter().filter(|form| form != payload).collect()
+}

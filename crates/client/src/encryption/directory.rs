@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kiravale_types::governance::{EncryptionPublicKey, KeyHolder, RegistryView};
+use kiravale_types::governance::{EncryptionPublicKey, KEY_GRACE_PERIOD, KeyHolder, RegistryView};
 use kiravale_types::{Digest, MemberId, RequestId, RequestKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -19,7 +19,7 @@ use crate::tasks::run_in_task;
 use crate::{Client, Error, RequestOutcome};
 
 /// A request is sent for every key that was registered this long before.
-pub const MAX_DIRECTORY_AGE: Duration = Duration::from_secs(10);
+pub const MAX_DIRECTORY_AGE: Duration = KEY_GRACE_PERIOD;
 /// A download that outlasts `MAX_DIRECTORY_AGE` is current for this long, so that a slow client progresses.
 const MIN_DIRECTORY_LIFETIME: Duration = Duration::from_secs(1);
 /// From this age a record starts a download that it does not wait for.
@@ -51,6 +51,7 @@ pub(crate) struct SelectedKeys {
     pub recipients: Vec<String>,
     /// In the order of the slots.
     keys: Vec<EncryptionPublicKey>,
+    pub(super) sender_key: EncryptionPublicKey,
 }
 
 /// A payload, and its keys unless it can never be recorded.
@@ -174,6 +175,11 @@ impl DirectoryCache {
 }
 
 impl Directory {
+    /// Returns whether each of the recipients of `selected` has a key, which may be another one.
+    pub fn can_encrypt(&self, selected: &SelectedKeys) -> bool {
+        self.select_keys(&selected.recipients).is_ok()
+    }
+
     pub fn has_keys(&self, selected: &SelectedKeys) -> bool {
         self.select_keys(&selected.recipients).is_ok_and(|keys| keys.values().eq(&selected.keys))
     }
@@ -187,7 +193,8 @@ impl Directory {
         let keys = self.select_keys(recipients)?;
         let payload = encrypt_payload(&self.build_context(request_id), &keys, plaintext)?;
         let (recipients, keys) = (recipients.to_vec(), keys.into_values().collect());
-        Ok((payload.into(), Some(Arc::new(SelectedKeys { recipients, keys }))))
+        let selected = SelectedKeys { recipients, keys, sender_key: self.sender_key.clone()? };
+        Ok((payload.into(), Some(Arc::new(selected))))
     }
 
     fn build_context(&self, request_id: RequestId) -> EncryptionContext {

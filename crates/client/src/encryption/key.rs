@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use aws_lc_rs::agreement::{PrivateKey, X25519};
-use kiravale_types::Digest;
+use kiravale_types::encrypted_payload::{ENCAPSULATED_KEY_BYTES, KeyId};
 use kiravale_types::governance::EncryptionPublicKey;
 use kiravale_types::key_file::{read_private_pem, write_private_pem};
 use pkcs8::der::asn1::OctetStringRef;
@@ -17,10 +17,6 @@ use tokio_rustls::rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKe
 /// RFC 8410, section 3.
 const X25519_ALGORITHM: AlgorithmIdentifierRef =
     AlgorithmIdentifierRef { oid: ObjectIdentifier::new_unwrap("1.3.101.110"), parameters: None };
-pub(super) const ENCAPSULATED_KEY_BYTES: usize = 32;
-
-/// Selects the slots to try. Different keys can have the same id.
-pub(super) type KeyId = [u8; 4];
 
 /// An X25519 private key. Its `Debug` output shows only the public key.
 #[derive(Clone)]
@@ -40,9 +36,10 @@ impl EncryptionKey {
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
         let key = PrivateKey::from_private_key(&X25519, &bytes).expect("any 32 bytes are a key");
         let public_key = key.compute_public_key().expect("every key has a public key");
-        let public_key = public_key.as_ref().try_into().expect("an X25519 key has 32 bytes");
+        let public_key: EncryptionPublicKey =
+            public_key.as_ref().try_into().expect("an X25519 key has 32 bytes");
         let secret = Arc::new(bytes.to_vec().into());
-        Self { secret, public_key, id: compute_key_id(&public_key) }
+        Self { secret, public_key, id: public_key.compute_id() }
     }
 
     /// Parses a key in PKCS#8 PEM format.
@@ -66,6 +63,10 @@ impl EncryptionKey {
     /// Returns the public key.
     pub fn get_public_key(&self) -> EncryptionPublicKey {
         self.public_key
+    }
+
+    pub(super) fn get_secret_bytes(&self) -> &[u8] {
+        self.secret.secret_bytes()
     }
 
     /// Reverses [`seal_message`].
@@ -105,11 +106,6 @@ pub(super) fn seal_message(
     let (encapsulated_key, ciphertext) =
         SUITE.seal(info, &[], message, &HpkePublicKey(key.0.to_vec())).ok()?;
     Some([encapsulated_key.0, ciphertext].concat())
-}
-
-pub(super) fn compute_key_id(key: &EncryptionPublicKey) -> KeyId {
-    let digest = Digest::hash_value("kiravale/encryption-key-id/v1", key);
-    *digest.0.first_chunk().expect("a digest is longer than a key id")
 }
 
 /// The generator of AWS-LC detects a fork, so two processes never get the same bytes.

@@ -5,23 +5,16 @@ use std::collections::BTreeMap;
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use borsh::BorshSerialize;
 use kiravale_types::encoding::encode;
+use kiravale_types::encrypted_payload::{
+    EncryptedFields, HEADER_BYTES, NameChecksum, PREFIX, SLOT_BYTES, TAG_BYTES,
+};
 use kiravale_types::governance::EncryptionPublicKey;
 use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{Digest, MemberId, RequestId};
 use serde::{Deserialize, Serialize};
 
-use super::key::{ENCAPSULATED_KEY_BYTES, KeyId, compute_key_id, generate_secret, seal_message};
+use super::key::{generate_secret, seal_message};
 use super::{DecryptionError, EncryptionError, EncryptionKey};
-
-/// It ends with the version.
-const PREFIX: &[u8; 8] = b"KVCRYPT\x01";
-const TAG_BYTES: usize = 16;
-const HEADER_BYTES: usize = PREFIX.len() + size_of::<Digest>() + size_of::<NameChecksum>() + 1;
-const SLOT_BYTES: usize =
-    size_of::<KeyId>() + ENCAPSULATED_KEY_BYTES + size_of::<ContentKey>() + TAG_BYTES;
-
-/// Lets a retry compare its recipients with the original's, whose keys may have been replaced.
-pub(super) type NameChecksum = [u8; 4];
 
 /// What a ciphertext is bound to. A copy in any other record does not decrypt.
 #[derive(Debug, Clone, Copy, BorshSerialize)]
@@ -41,12 +34,7 @@ pub struct ContentKey(#[serde(with = "hex")] [u8; 32]);
 
 /// A payload with the layout of an encrypted one.
 #[derive(Debug, Clone, Copy)]
-pub struct EncryptedPayload<'a> {
-    key_commitment: Digest,
-    pub(super) name_checksum: NameChecksum,
-    slots: &'a [[u8; SLOT_BYTES]],
-    ciphertext: &'a [u8],
-}
+pub struct EncryptedPayload<'a>(pub(super) EncryptedFields<'a>);
 
 /// Encrypts `plaintext` for `recipients`, the keys by name, which include the sender.
 pub fn encrypt_payload(
@@ -63,7 +51,7 @@ pub fn encrypt_payload(
     payload.push(recipients.len() as u8);
     for key in recipients.values() {
         let sealed_key = seal_message(key, &info, &content_key.0);
-        payload.extend(compute_key_id(key));
+        payload.extend(key.compute_id());
         payload.extend(sealed_key.ok_or(EncryptionError::InvalidKey(*key))?);
     }
     let ciphertext_start = payload.len();
@@ -98,21 +86,12 @@ pub(super) fn compute_name_checksum<'a>(names: impl IntoIterator<Item = &'a str>
 impl<'a> EncryptedPayload<'a> {
     /// Returns `None` if `payload` is a plain one.
     pub fn parse_payload(payload: &'a [u8]) -> Option<Self> {
-        let (&key_commitment, rest) = payload.strip_prefix(PREFIX)?.split_first_chunk()?;
-        let (&name_checksum, rest) = rest.split_first_chunk()?;
-        let (&slot_count, rest) = rest.split_first()?;
-        let (slots, ciphertext) = rest.split_at_checked(usize::from(slot_count) * SLOT_BYTES)?;
-        (slot_count > 0 && ciphertext.len() >= TAG_BYTES).then_some(Self {
-            key_commitment: Digest(key_commitment),
-            name_checksum,
-            slots: slots.as_chunks().0,
-            ciphertext,
-        })
+        EncryptedFields::parse_payload(payload).map(Self)
     }
 
     /// Returns the number of recipients, the sender included.
     pub fn get_recipient_count(&self) -> usize {
-        self.slots.len()
+        self.0.slots.len()
     }
 
     /// Returns the committed content key. Each of `keys` tries every slot with its id, because
@@ -126,7 +105,9 @@ impl<'a> EncryptedPayload<'a> {
         for (key, sealed_key) in self.iter_sealed_keys(keys) {
             let bytes = key.open_message(&context.build_info(), &[], sealed_key);
             match bytes.and_then(|bytes| bytes.try_into().ok()).map(ContentKey) {
-                Some(it) if it.compute_commitment(context) == self.key_commitment => return Ok(it),
+                Some(it) if it.compute_commitment(context) == self.0.key_commitment => {
+                    return Ok(it);
+                }
                 _ => error = DecryptionError::InvalidCiphertext,
             }
         }
@@ -139,10 +120,11 @@ impl<'a> EncryptedPayload<'a> {
         context: &EncryptionContext,
         content_key: &ContentKey,
     ) -> Result<Vec<u8>, DecryptionError> {
-        if content_key.compute_commitment(context) != self.key_commitment {
+        if content_key.compute_commitment(context) != self.0.key_commitment {
             return Err(DecryptionError::WrongContentKey);
         }
-        let ((cipher, nonce), mut buffer) = (content_key.build_cipher(), self.ciphertext.to_vec());
+        let ((cipher, nonce), mut buffer) =
+            (content_key.build_cipher(), self.0.ciphertext.to_vec());
         let result = cipher.open_in_place(nonce, Aad::from(encode(context)), &mut buffer);
         let length = result.map_err(|_| DecryptionError::InvalidCiphertext)?.len();
         buffer.truncate(length);
@@ -154,7 +136,7 @@ impl<'a> EncryptedPayload<'a> {
         &self,
         keys: &'k [EncryptionKey],
     ) -> impl Iterator<Item = (&'k EncryptionKey, &'a [u8])> {
-        let slots = self.slots;
+        let slots = self.0.slots;
         keys.iter().flat_map(move |key| {
             slots.iter().filter_map(move |slot| Some((key, slot.strip_prefix(&key.id)?)))
         })

@@ -1,22 +1,18 @@
 //! Distinguishes a retry from a conflict (R2), although each encryption gives another payload.
 
+use bytes::Bytes;
+use kiravale_types::row_content::{list_line_end_forms, normalize_line_ends};
 use kiravale_types::stream::EnvelopeUpdate;
-use kiravale_types::{Digest, Request};
+use kiravale_types::{Digest, Request, RequestContent, Timestamp};
 
+use super::content_tag::{EncryptedContent, omit_tag};
 use super::directory::collect_names;
-use super::payload::{NameChecksum, compute_name_checksum};
-use super::{EncryptedPayload, compute_payload_length};
+use super::payload::compute_name_checksum;
+use super::{EncryptedPayload, SelectedKeys, compute_payload_length};
 use crate::connection::Identity;
 use crate::outcome::Outcome;
 use crate::verifier::require_record;
-use crate::{Client, Error, Record};
-
-/// What every encryption of one record has in common.
-struct EncryptedContent<'a> {
-    plaintext: &'a [u8],
-    name_checksum: NameChecksum,
-    recipient_count: usize,
-}
+use crate::{Client, ClientConfig, Error, Record};
 
 impl Client {
     /// Returns whether `recorded`, a request of this client's member, has the payload and the
@@ -43,6 +39,41 @@ impl Identity {
         })
     }
 
+    /// Like [`Identity::has_same_payload`], for a payload that differs in its line ends. A rejection
+    /// holds none, so it is compared with each form that has one kind of line end.
+    pub fn has_same_text(&self, record: &Record, recorded: &Request) -> bool {
+        let has_payload =
+            |payload| self.has_same_payload(&Record { payload, ..record.clone() }, recorded);
+        if recorded.get_rejection().is_some() {
+            return list_line_end_forms(&record.payload)
+                .into_iter()
+                .map(Bytes::from)
+                .any(has_payload);
+        }
+        self.consortium.decrypt_payload(recorded, &self.config.encryption_keys).is_ok_and(|it| {
+            normalize_line_ends(&it) == normalize_line_ends(&record.payload) && has_payload(it)
+        })
+    }
+
+    /// Returns the `expires_at` of a stream update with `content`, which is `plaintext` encrypted for
+    /// `selected`. A caller that has shortened the lifetime relies on it, so its requests get no tag.
+    pub fn tag_expiry(
+        &self,
+        content: &RequestContent,
+        plaintext: &[u8],
+        selected: &SelectedKeys,
+    ) -> Timestamp {
+        let mut own_keys = self.config.encryption_keys.iter();
+        if self.config.request_lifetime >= ClientConfig::default().request_lifetime
+            && let Some(key) = own_keys.find(|it| it.get_public_key() == selected.sender_key)
+            && let Some(payload) = EncryptedPayload::parse_payload(&content.payload)
+        {
+            let tagged = describe_content(&payload, plaintext);
+            return tagged.add_tag(content.expires_at, content.request_id, key);
+        }
+        omit_tag(content.expires_at, content.request_id)
+    }
+
     /// Turns a conflict with another encryption of `submitted` into the outcome of that one.
     pub fn resolve_encrypted_retry(&self, submitted: &Request, outcome: Outcome) -> Outcome {
         match outcome {
@@ -55,14 +86,8 @@ impl Identity {
 
     fn is_encrypted_retry(&self, submitted: &Request, recorded: &Request) -> bool {
         let Some(payload) = EncryptedPayload::from_request(submitted) else { return false };
-        let has_plaintext = |plaintext: bytes::Bytes| {
-            let content = EncryptedContent {
-                plaintext: &plaintext,
-                name_checksum: payload.name_checksum,
-                recipient_count: payload.get_recipient_count(),
-            };
-            self.has_content(recorded, &content)
-        };
+        let has_plaintext =
+            |it: Bytes| self.has_content(recorded, &describe_content(&payload, &it));
         submitted.get_envelope_kind() == recorded.get_envelope_kind()
             && submitted.get_trade_id() == recorded.get_trade_id()
             && (submitted.iter_updates().map(EnvelopeUpdate::strip_proof))
@@ -71,15 +96,22 @@ impl Identity {
                 .is_ok_and(has_plaintext)
     }
 
-    /// A rejection holds no payload, so only its length is compared. Its id never commits either way.
+    /// A rejection holds no payload, so its length and its tag are compared.
     fn has_content(&self, recorded: &Request, content: &EncryptedContent) -> bool {
         if recorded.get_rejection().is_some() {
+            let (envelope, keys) = (recorded.to_envelope(), &self.config.encryption_keys);
             return compute_payload_length(content.plaintext.len(), content.recipient_count)
-                == Ok(recorded.to_envelope().payload_length as usize);
+                == Ok(envelope.payload_length as usize)
+                && !content.is_excluded(envelope.expires_at, envelope.request_id, keys);
         }
         EncryptedPayload::from_request(recorded)
-            .is_some_and(|it| it.name_checksum == content.name_checksum)
+            .is_some_and(|it| it.0.name_checksum == content.name_checksum)
             && (self.consortium.decrypt_payload(recorded, &self.config.encryption_keys))
                 .is_ok_and(|plaintext| plaintext == content.plaintext)
     }
+}
+
+fn describe_content<'a>(payload: &EncryptedPayload, plaintext: &'a [u8]) -> EncryptedContent<'a> {
+    let (name_checksum, recipient_count) = (payload.0.name_checksum, payload.get_recipient_count());
+    EncryptedContent { plaintext, name_checksum, recipient_count }
 }

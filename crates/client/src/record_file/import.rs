@@ -64,7 +64,8 @@ impl ImportId {
         ))
     }
 
-    fn derive_opening_id(&self) -> RequestId {
+    /// Returns the request id of the opening record.
+    pub fn derive_opening_id(&self) -> RequestId {
         encode_uuid(Digest::hash_value("kiravale/import/v1", &self.0))
     }
 }

@@ -1,6 +1,7 @@
 //! Reads records from JSON Lines or CSV. `docs/bulk.md` specifies both forms.
 
 mod csv;
+mod earlier_import;
 mod import;
 #[cfg(test)]
 mod import_tests;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use self::csv::{Header, has_open_quote, is_row_like};
+pub use self::earlier_import::EarlierImport;
 pub use self::import::{Import, ImportId};
 use self::import::{hash_content, hash_public_content};
 pub use self::keyed_record::{parse_idempotency_key, parse_keyed_record};

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex};
+use kiravale_types::encoding::{decode, encode};
+use kiravale_types::encrypted_payload::{HEADER_BYTES, PREFIX, SLOT_BYTES, TAG_BYTES};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{
-    GovernanceAction, GovernanceEntry, INITIAL_PROTOCOL, PROTOCOL_VERSION, Proposal, ValidatorKeys,
+    EncryptionPublicKey, GovernanceAction, GovernanceEntry, INITIAL_PROTOCOL, KEY_GRACE_PERIOD,
+    KeyHolder, PROTOCOL_VERSION, Proposal, ProvenKey, RegistryView, ValidatorKeys,
 };
 use kiravale_types::quota::Quota;
 use kiravale_types::stream::{StreamGrant, StreamKey, StreamUpdate, WriterSet, Writers};
 use kiravale_types::{
-    Addresses, BlockDraft, Digest, MemberId, Position, Request, RequestContent, SecretKey,
-    StreamVersion,
+    Addresses, BlockDraft, Digest, MemberId, Position, Registry, Request, RequestContent,
+    SecretKey, StreamVersion, Timestamp,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -236,4 +239,82 @@ fn from_protocol_5_an_ambiguous_member_name_is_refused() {
             assert_eq!(is_recorded, protocol == INITIAL_PROTOCOL, "{name}");
         }
     }
+}
+
+/// Returns a payload with one slot, for the key with `seed`.
+fn build_encrypted_payload(seed: u8) -> Vec<u8> {
+    let mut payload = PREFIX.to_vec();
+    payload.resize(HEADER_BYTES - 1, 0);
+    payload.push(1);
+    payload.extend(EncryptionPublicKey([seed; 32]).compute_id());
+    payload.resize(HEADER_BYTES + SLOT_BYTES + TAG_BYTES, 0);
+    payload
+}
+
+/// Members 1 and 2 register the same few keys, and replace their governance keys.
+#[test]
+fn from_protocol_5_no_record_is_encrypted_for_a_key_that_was_retired_before_the_grace_period() {
+    let (ledger_id, grace_ms) =
+        (CONSORTIUM.committee.get_ledger_id(), KEY_GRACE_PERIOD.as_millis());
+    let mut skipped_count = 0;
+    for (seed, protocol) in (0..20).zip(PROTOCOLS.into_iter().cycle()) {
+        let (mut chain, mut rng) = (Chain::new(protocol), StdRng::seed_from_u64(seed));
+        let mut governance_keys = CONSORTIUM.governance_keys.clone();
+        // The current key by member, and by key the last time at which it was current.
+        let (mut current_keys, mut ended_at) = ([None; 3], [None; 4]);
+        for _ in 0..18 {
+            let (member, key) = (rng.random_range(1..3), rng.random_range(1..4));
+            let (name, signer) = (format!("member-{member}"), governance_keys[member].clone());
+            let (action, next_key) = if rng.random_ratio(2, 3) {
+                let (holder, encryption_key) =
+                    (KeyHolder::Member(name), EncryptionPublicKey([key; 32]));
+                (GovernanceAction::RegisterEncryptionKey { holder, encryption_key }, Some(key))
+            } else {
+                governance_keys[member] = SecretKey::from_seed(rng.random());
+                let key = ProvenKey::prove_governance_possession(
+                    &governance_keys[member],
+                    ledger_id,
+                    &name,
+                );
+                let next_key = current_keys[member].filter(|_| protocol == INITIAL_PROTOCOL);
+                (GovernanceAction::ReplaceGovernanceKey { member: name, key }, next_key)
+            };
+            let entry = GovernanceEntry::Propose(action);
+            let mut requests =
+                vec![CONSORTIUM.sign_governance_entry(&signer, chain.get_height(), &entry)];
+            requests.extend((1..4).map(|key| {
+                let number = 10 * chain.get_height() + u128::from(key);
+                CONSORTIUM.sign_request(
+                    0,
+                    &TestConsortium::build_content(number, &build_encrypted_payload(key)),
+                )
+            }));
+            let state = chain.builder.get_chain_state();
+            let delay_ms = [1, grace_ms as u64][rng.random_range(0..2)];
+            let now = Timestamp(state.header.timestamp.0 + delay_ms);
+            let block =
+                chain.commit_draft(&BlockDraft { timestamp: now, ..build_draft(state, &requests) });
+
+            if let Some(previous_key) = std::mem::replace(&mut current_keys[member], next_key) {
+                ended_at[usize::from(previous_key)] = Some(now);
+            }
+            let is_retired = |&key: &u8| {
+                protocol > INITIAL_PROTOCOL
+                    && !current_keys.contains(&Some(key))
+                    && ended_at[usize::from(key)]
+                        .is_some_and(|it| now.duration_since(it) > KEY_GRACE_PERIOD)
+            };
+            let skipped = Vec::from_iter(block.skipped.iter().map(|it| it.request.get_payload()));
+            let expected = Vec::from_iter((1..4).filter(is_retired).map(build_encrypted_payload));
+            assert_eq!(skipped, expected, "seed {seed}");
+            skipped_count += skipped.len();
+
+            let state = chain.importer.get_chain_state();
+            let listed_keys = RegistryView::new(state, now, None).encryption_keys;
+            let listed_seeds = listed_keys.iter().map(|it| it.encryption_key.0[0]);
+            assert!(listed_seeds.eq(current_keys.into_iter().flatten()), "seed {seed}");
+            assert_eq!(decode::<Registry>(&encode(&*state.registry)).unwrap(), *state.registry);
+        }
+    }
+    assert!(skipped_count > 50);
 }

@@ -97,7 +97,10 @@ impl PendingTable {
                     SkipReason::TradeId(error) => {
                         Decision::Rejected(Rejection::Invalid(error.into()))
                     }
-                    SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
+                    // Clients of release 0.4.0 would take a new cause for a failure of this validator.
+                    SkipReason::AfterMissing | SkipReason::RetiredRecipient => {
+                        Decision::Refused(RefusalCause::PredecessorMissing)
+                    }
                 };
                 self.resolve_copy(&skipped.request, decision);
             }

@@ -16,7 +16,9 @@ mod set_change;
 mod view;
 
 pub use damage::{DamageRecord, DamageSummary};
-pub use encryption_keys::{EncryptionPublicKey, KeyHolder, RegisteredEncryptionKey};
+pub use encryption_keys::{
+    EncryptionPublicKey, KEY_GRACE_PERIOD, KeyHolder, RegisteredEncryptionKey,
+};
 pub use entry::{Addresses, GovernanceAction, GovernanceEntry, ProvenKey, ValidatorKeys};
 pub use member_names::{AMBIGUOUS_NAME_RULE, list_ambiguous_names};
 pub use member_proof::verify_member_proof;

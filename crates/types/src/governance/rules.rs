@@ -369,6 +369,7 @@ impl Registry {
     /// `action` must have passed [`Registry::check_action`].
     pub(super) fn execute_action(&mut self, action: GovernanceAction, location: &EntryLocation) {
         use GovernanceAction as Action;
+        let (now, rules) = (location.timestamp, RuleVersion::from_protocol(self.protocol.active));
         match action {
             Action::RegisterClient { member, key } => {
                 self.register_client(&member, key, KeyRecord::Client);
@@ -391,6 +392,7 @@ impl Registry {
                 self.revoke_key(&old_key);
                 self.set_key(key.public_key, KeyRecord::Governance(number));
                 self.discard_approvals(&member);
+                self.encryption_keys.revoke_key(member, now, rules);
             }
             Action::ChangeAddresses { member, addresses } => {
                 let (_, record) = self.get_checked_member(&member);
@@ -414,7 +416,7 @@ impl Registry {
                 }
                 self.discard_approvals(&member);
                 self.mark_obsolete_proposals(Subject::Member(&member));
-                self.encryption_keys.remove_key(&KeyHolder::Member(member));
+                self.encryption_keys.remove_key(&KeyHolder::Member(member), now, rules);
             }
             Action::SuspendValidator { member } => {
                 self.get_checked_member(&member).1.suspension = Some(Suspension::Suspended);
@@ -444,18 +446,14 @@ impl Registry {
                 self.auditors.retain(|record| record.public_key != public_key);
                 self.revoke_key(&public_key);
                 self.mark_obsolete_proposals(Subject::Auditor(&auditor));
-                self.encryption_keys.remove_key(&KeyHolder::Auditor(auditor));
+                self.encryption_keys.remove_key(&KeyHolder::Auditor(auditor), now, rules);
             }
             Action::SuspendAuditor { auditor } => self.set_auditor_suspension(&auditor, true),
             Action::ReinstateAuditor { auditor } => self.set_auditor_suspension(&auditor, false),
             Action::ActivateProtocol { protocol } => self.protocol.approve_protocol(protocol),
-            Action::SetQuota { member, quota } => self.quotas.set_quota(
-                member,
-                quota,
-                RuleVersion::from_protocol(self.protocol.active),
-            ),
+            Action::SetQuota { member, quota } => self.quotas.set_quota(member, quota, rules),
             Action::RegisterEncryptionKey { holder, encryption_key } => {
-                self.encryption_keys.register_key(holder, encryption_key, location);
+                self.encryption_keys.register_key(holder, encryption_key, location, rules);
             }
         }
     }

@@ -26,8 +26,9 @@ use crate::output::{print_json, print_line};
 /// Bounds the time for which an unknown outcome stays open.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 /// The ledger cannot distinguish what a thief did with a governance key from what its member did.
-const REPLACEMENT_ADVICE: &str = "If the previous key was stolen, run `register-encryption-key` with the new \
-    one now, and check `list --clients`: an encryption key or a client that the thief registered stays valid";
+const REPLACEMENT_ADVICE: &str = "If the member has an encryption key, run `register-encryption-key` with the \
+    new governance key now. If the previous one was stolen, also check `list --clients`: a client that the \
+    thief registered stays valid";
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]

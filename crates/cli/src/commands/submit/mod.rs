@@ -95,7 +95,7 @@ pub async fn submit_record(arguments: &Arguments) -> Result<()> {
             arguments.connection.open_encrypting_connection(&arguments.record.encryption)?;
         let results_path = arguments.results_output.as_deref();
         let (import_id, is_json) = (arguments.import_id.clone(), arguments.record.json);
-        return file::submit_file(path, results_path, import_id, recipients, is_json, &connection)
+        return file::submit_file(path, results_path, import_id, recipients, is_json, connection)
             .await;
     }
     let (Some(kind), Some(trade_id)) = (arguments.kind, &arguments.trade_id) else {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use kiravale_client::Error;
+use kiravale_client::{Error, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
 use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
@@ -32,9 +32,18 @@ impl<'a> Lookup<'a> {
         Self { connection, progress: Notify::new() }
     }
 
-    /// Returns for each of `request_ids` whether it is recorded so far. Each round of concurrent
-    /// calls is as large as the durations of the earlier ones allow.
+    /// Returns for each of `request_ids` whether it is recorded so far.
     pub async fn find_recorded_ids(&self, request_ids: &[RequestId]) -> Result<Vec<bool>> {
+        self.find_records(request_ids, |origin| origin.is_some()).await
+    }
+
+    /// Returns the result of `convert` for the origin of each of `request_ids`. Each round of concurrent
+    /// calls is as large as the durations of the earlier ones allow.
+    pub async fn find_records<T>(
+        &self,
+        request_ids: &[RequestId],
+        convert: fn(Option<RequestOrigin>) -> T,
+    ) -> Result<Vec<T>> {
         if request_ids.is_empty() {
             return Ok(Vec::new());
         }
@@ -47,17 +56,21 @@ impl<'a> Lookup<'a> {
             let round = &remaining_ids[..remaining_ids.len().min(max_id_count)];
             let started_at = Instant::now();
             let calls = round.chunks(MAX_LOOKUP_ID_COUNT).map(|chunk| self.find_chunk(chunk, end));
-            results.extend(try_join_all(calls).await?.into_iter().flatten());
+            results.extend(try_join_all(calls).await?.into_iter().flatten().map(convert));
             window.record_response(0, size_of_val(round), started_at.elapsed());
         }
         Ok(results)
     }
 
-    async fn find_chunk(&self, request_ids: &[RequestId], end: Position) -> Result<Vec<bool>> {
+    async fn find_chunk(
+        &self,
+        request_ids: &[RequestId],
+        end: Position,
+    ) -> Result<Vec<Option<RequestOrigin>>> {
         let mut results = Vec::new();
         while let remaining_ids @ [_, ..] = &request_ids[results.len()..] {
             let read = || self.connection.client.find_first_requests(remaining_ids, end);
-            results.extend(self.retry_read(read).await?.iter().map(Option::is_some));
+            results.extend(self.retry_read(read).await?);
         }
         Ok(results)
     }

@@ -1,5 +1,6 @@
 //! `kiravale submit --file`: checks every row, and then submits all of them.
 
+mod earlier_import;
 mod input;
 mod lookup;
 mod recipients;
@@ -91,13 +92,13 @@ pub async fn submit_file(
     import_id: Option<ImportId>,
     recipients: Option<Vec<String>>,
     is_json: bool,
-    connection: &Connection,
+    mut connection: Connection,
 ) -> Result<()> {
     let mut results = results_path.map(OutputFile::create).transpose()?.map(BufWriter::new);
     let file = open_seekable_file(path, import_id, recipients)
         .with_context(|| format!("cannot read {path:?}"))?;
     let is_encrypted = !connection.config.encryption_keys.is_empty();
-    let checked = check_file(&file, connection, is_encrypted)
+    let checked = check_file(&file, &connection, is_encrypted)
         .await
         .with_context(|| format!("{path:?} was not submitted"))?;
     let row_count = checked.rows.len() as u64;
@@ -108,16 +109,22 @@ pub async fn submit_file(
         config.request_lifetime = config.request_lifetime.saturating_add(connection.timeout);
     }
     let signer = Arc::new(RunSigner::new(&connection.key));
-    let client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
+    // A timeout reports the last failure of this client.
+    connection.client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
+    let connection = &connection;
     if is_encrypted {
-        let result = recipients::check_recipients(connection, &client, &file, &checked).await;
+        let result = recipients::check_recipients(connection, &file, &checked).await;
         result.with_context(|| format!("{path:?} was not submitted"))?;
     }
-    let states = RowStates::open_import(connection, &client, &signer, &checked).await?;
+    if let Some(import) = &checked.import {
+        let result = earlier_import::check_earlier_import(connection, &file, import).await;
+        result.with_context(|| format!("{path:?} was not submitted"))?;
+    }
+    let states = RowStates::open_import(connection, &signer, &checked).await?;
     let (rejected_count, mut rejections) = (checked.has_streams.then_some(0), RowErrors::default());
     let mut summary = Summary { row_count, rejected_count, ..Summary::default() };
     let (mut has_conflict, mut certified_count) = (false, 0u64);
-    let result = submit_rows(&file, connection, &client, &signer, &checked, &states, |result| {
+    let result = submit_rows(&file, connection, &signer, &checked, &states, |result| {
         has_conflict |= result.conflict_position.is_some();
         if let Some(message) = result.rejection.clone() {
             *summary.rejected_count.get_or_insert(0) += 1;
@@ -164,7 +171,6 @@ pub async fn submit_file(
 async fn submit_rows(
     file: &Input,
     connection: &Connection,
-    client: &Client,
     signer: &RunSigner,
     checked: &CheckedFile,
     states: &RowStates,
@@ -174,7 +180,7 @@ async fn submit_rows(
     let mut row_senders = Vec::new();
     for home in choose_homes(connection, checked) {
         let (row_sender, rows) = mpsc::unbounded_channel();
-        let client = client.clone_with_home(home)?;
+        let client = connection.client.clone_with_home(home)?;
         tokio::spawn(run_client(client, rows, outcome_sender.clone()));
         row_senders.push(row_sender);
     }
@@ -230,7 +236,7 @@ async fn submit_rows(
             Err(Error::StreamRejected(certificate)) => RowResult {
                 rejection: describe_rejection(
                     &certificate.entry,
-                    &client.get_consortium().get_committee(),
+                    &connection.get_consortium().get_committee(),
                 ),
                 rejection_position: Some(certificate.entry.position),
                 ..unrecorded

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use kiravale_client::{Client, Error};
+use kiravale_client::Error;
 
 use super::input::{CheckedFile, Input, read_rows};
 use super::lookup::Lookup;
@@ -12,11 +12,10 @@ use crate::commands::connection::Connection;
 /// A recorded row may name a recipient that has since been removed.
 pub async fn check_recipients(
     connection: &Connection,
-    client: &Client,
     file: &Input,
     checked: &CheckedFile,
 ) -> Result<()> {
-    let names = Vec::from_iter(checked.recipients.iter().cloned());
+    let (client, names) = (&connection.client, Vec::from_iter(checked.recipients.iter().cloned()));
     match connection.limit_wait(client.check_recipients(&names)).await? {
         Err(Error::Encryption(_)) => {}
         result => return Ok(result?),

@@ -1,7 +1,6 @@
 //! Opens the import, and finds the rows that are already recorded.
 
 use anyhow::{Context, Result};
-use kiravale_client::Client;
 use kiravale_client::record_file::Import;
 use kiravale_types::RequestId;
 
@@ -27,12 +26,11 @@ impl RowStates {
     /// Fails, and records nothing, if the import id of `file` belongs to other rows.
     pub async fn open_import(
         connection: &Connection,
-        client: &Client,
         signer: &RunSigner,
         file: &CheckedFile,
     ) -> Result<Self> {
         let opening_row = match &file.import {
-            Some(import) => Some(submit_opening_row(connection, client, signer, import).await?),
+            Some(import) => Some(submit_opening_row(connection, signer, import).await?),
             None => None,
         };
         let get_known_state = |row: &RowId| match &opening_row {
@@ -58,11 +56,10 @@ impl RowStates {
 
 async fn submit_opening_row(
     connection: &Connection,
-    client: &Client,
     signer: &RunSigner,
     import: &Import,
 ) -> Result<OpeningRow> {
-    let name = import.get_id().as_str();
+    let (client, name) = (&connection.client, import.get_id().as_str());
     let outcome = connection.limit_wait(import.submit_opening_record(client)).await;
     let certificate = outcome.and_then(|outcome| Ok(outcome?)).with_context(|| {
         format!(

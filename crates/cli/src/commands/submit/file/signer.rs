@@ -6,14 +6,18 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use kiravale_client::{Error, Signer};
 use kiravale_keys::PrivateKey;
-use kiravale_types::{PublicKey, RandomizedKey, Signature};
+use kiravale_types::{PublicKey, RandomizedKey, Signature, Timestamp};
 use parking_lot::Mutex;
+
+/// Two runs have the same tag once in this many cases. It delays an expiry by less than 18 minutes.
+const TAG_MODULUS_MS: u64 = 1 << 20;
 
 pub struct RunSigner {
     key: Arc<PrivateKey>,
-    /// A token has none. Its signatures are deterministic, so concurrent runs may both count a row as
-    /// new, which is still recorded once.
+    /// A token has none, because its signatures are deterministic.
     randomized_key: Option<RandomizedKey>,
+    /// With a token, each `expires_at` of this run equals it modulo `TAG_MODULUS_MS`.
+    expiry_tag: u64,
     /// The result of [`get_prefix`] for each signature that no certificate has shown.
     prefixes: Mutex<HashSet<[u8; 16]>>,
 }
@@ -24,7 +28,12 @@ impl RunSigner {
             PrivateKey::File(key) => Some(RandomizedKey::new(key)),
             PrivateKey::Token(_) => None,
         };
-        Self { key: key.clone(), randomized_key, prefixes: Mutex::default() }
+        Self {
+            key: key.clone(),
+            randomized_key,
+            expiry_tag: rand::random(),
+            prefixes: Mutex::default(),
+        }
     }
 
     pub fn has_signature(&self, signature: &Signature) -> bool {
@@ -51,6 +60,14 @@ impl Signer for RunSigner {
             self.prefixes.lock().insert(get_prefix(&signature));
             Ok(signature)
         })
+    }
+
+    fn choose_expiry(&self, min_expiry: Timestamp) -> Timestamp {
+        let delay_ms = match self.randomized_key {
+            Some(_) => 0,
+            None => self.expiry_tag.wrapping_sub(min_expiry.0) % TAG_MODULUS_MS,
+        };
+        Timestamp(min_expiry.0.saturating_add(delay_ms))
     }
 }
 
