@@ -1,11 +1,10 @@
-"""Open bugs of the commands of members and auditors."""
+"""Regression tests of the commands of members and auditors."""
 
 import json
 import signal
 import subprocess
 from uuid import uuid4
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, SDK_PYTHON, TIMEOUT_S, Devnet
 from system_tests.test_key_rotation import rotate_key
 from system_tests.test_keys import RECORD_OPTIONS
@@ -23,18 +22,19 @@ def run_script(devnet: Devnet, script: str) -> subprocess.CompletedProcess[str]:
     )
 
 
-@mark_open_bug("K881")
 def test_verify_completes_a_compact_certificate(new_devnet: Devnet) -> None:
     devnet = new_devnet
     with devnet.register_temporary_client() as key_path:
         rotate_key(devnet, 3)
         options = (f"--key={key_path}", "--certificate-output=full.json")
         devnet.run_json_command("submit", *RECORD_OPTIONS, *options)
-    devnet.run_script("""
+    devnet.run_script(f"""
         jq '.set_changes = []' full.json > compact.json
-        kiravale verify compact.json --certificate-output output.json""")
+        kiravale verify compact.json --certificate-output output.json
+        {SDK_PYTHON} -m kiravale verify compact.json --certificate-output python.json
+        cmp output.json python.json""")
     result = run_script(devnet, "kiravale verify output.json --validator-sets absent.json")
-    require_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def test_an_interrupted_subscription_with_an_end_fails(devnet: Devnet) -> None:
@@ -56,7 +56,6 @@ def test_an_interrupted_subscription_with_an_end_fails(devnet: Devnet) -> None:
         assert process.stderr.read().decode().endswith(option)
 
 
-@mark_open_bug("K884")
 def test_a_piped_password_opens_two_keys(devnet: Devnet) -> None:
     devnet.run_script("""
         openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out signing.pem -passout pass:secret
@@ -66,24 +65,39 @@ def test_a_piped_password_opens_two_keys(devnet: Devnet) -> None:
     command = "kiravale timeline K884 --key signing.pem --encryption-key encryption.pem"
     devnet.run_script(f"KIRAVALE_KEY_PASSWORD_FILE=password {command}")
     result = run_script(devnet, f"echo secret | KIRAVALE_KEY_PASSWORD_FILE=/dev/stdin {command}")
-    require_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
-@mark_open_bug("K886")
+def test_a_password_file_with_crlf_opens_the_key_that_openssl_made_with_it(devnet: Devnet) -> None:
+    devnet.run_script(r"""
+        printf 'secret\r\n' > crlf-password
+        openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out with-cr.pem -passout file:crlf-password
+        openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out without-cr.pem -passout pass:secret
+        for key in with-cr.pem without-cr.pem; do
+            KIRAVALE_KEY_PASSWORD_FILE=crlf-password kiravale status --key $key
+        done""")
+
+
 def test_both_verifiers_have_the_same_options(devnet: Devnet) -> None:
     python_help = devnet.run_command(SDK_PYTHON, "-m", "kiravale", "verify", "--help")
     options = ["--encryption-key", "--attachment", "--compact"]
     assert all(it in devnet.run_command("kiravale", "verify", "--help") for it in options)
     missing_options = [it for it in options if it not in python_help]
-    require_promise(not missing_options, f"Python's verifier lacks {missing_options}")
+    assert not missing_options
 
 
-@mark_open_bug("K887")
 def test_an_encryption_key_is_registered_from_its_public_file(devnet: Devnet) -> None:
     devnet.run_script("openssl genpkey -algorithm X25519 | openssl pkey -pubout -out key.pub")
     governance = f"kiravale governance --key {devnet.get_governance_key(1)}"
     result = run_script(devnet, f"{governance} register-encryption-key key.pub")
-    require_promise(result.returncode == 0, result.stderr)
+    assert result.returncode == 0, result.stderr
+    key = devnet.run_script(
+        "openssl pkey -pubin -in key.pub -outform DER | tail -c 32 | xxd -p -c 32"
+    )
+    assert key.strip() in devnet.run_script(f"{governance} list --json")
+    devnet.run_script('openssl pkey -in "$KIRAVALE_KEY" -pubout -out signing.pub')
+    result = run_script(devnet, f"{governance} register-encryption-key signing.pub")
+    assert "expected an X25519 public key" in result.stderr
 
 
 def test_an_auditor_gets_the_certificate_of_a_rejection(devnet: Devnet) -> None:

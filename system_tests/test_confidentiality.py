@@ -2,6 +2,7 @@
 
 import base64
 import json
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -14,7 +15,7 @@ from system_tests import reference_decryption
 from system_tests.examples import read_examples
 from system_tests.faulty_api import ResponseEditor, edit_responses
 from system_tests.gateway import Gateway
-from system_tests.support import TIMEOUT_S, Devnet
+from system_tests.support import SDK_PYTHON, TIMEOUT_S, Devnet
 
 SENDER_KEYS = ("--encryption-key=member-0.pem", "--encryption-key=member-0-next.pem")
 READER_KEY = "--encryption-key=member-1.pem"
@@ -310,3 +311,64 @@ def test_gateways_encrypt_retry_and_decrypt(guide: Devnet) -> None:
         assert record["encryption"] == "encrypted" and "payload" not in record
         rival.submit_record("refused", 400, recipients=recipients)
     assert len(export_rows(guide)) == position + 1
+
+
+def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path: Path) -> None:
+    copy = get_payload(guide.run_json_command(*SUBMIT, "--payload=x", *ENCRYPTION))
+    (tmp_path / "copy").write_bytes(copy)
+    for name, payload_options in {
+        "copy": (f"--payload-file={tmp_path}/copy",),
+        "long": (f"--payload={'x' * 300}", *ENCRYPTION),
+        "attachment": ("--attachment=scan.pdf", *ENCRYPTION),
+    }.items():
+        output = f"--certificate-output=alike-{name}.json"
+        guide.run_json_command(*SUBMIT, "--stream=alike", output, *payload_options)
+    guide.run_script("""
+        kiravale stream alike --proof-output alike-proof.json
+        jq '.content_key = "00" * 32' disclosure.json > alike-key.json
+        jq '.version = 2' disclosure.json > alike-version.json
+        echo secret > alike-password
+        openssl pkcs8 -topk8 -in member-1.pem -out alike.pem -passout file:alike-password""")
+    names = ["copy", "long", "attachment", "proof", "key", "version"]
+    documents = [
+        "payment.json",
+        "disclosure.json",
+        "scan.json",
+        *(f"alike-{it}.json" for it in names),
+    ]
+    keys = ["--encryption-key=member-2.pem", "--encryption-key=alike.pem"]
+    output_path = tmp_path / "output"
+
+    def run_verifier(*command: str | Path) -> tuple[int, str, Any]:
+        environment = guide.environment | {"KIRAVALE_KEY_PASSWORD_FILE": "alike-password"}
+        process = subprocess.run(
+            command,
+            cwd=guide.working_directory,
+            env=environment,
+            capture_output=True,
+            text=True,
+            timeout=TIMEOUT_S,
+        )
+        assert "Traceback" not in process.stderr, process.stderr
+        output = output_path.exists() and (output_path.read_bytes(), output_path.stat().st_mode)
+        output_path.unlink(missing_ok=True)
+        return process.returncode, process.stdout, output
+
+    statuses = set()
+    for document in documents:
+        for options in [
+            [],
+            keys,
+            [keys[0], "--json"],
+            [*keys, "--json"],
+            [f"--payload-output={output_path}"],
+            [*keys, f"--payload-output={output_path}"],
+            [*keys, "--attachment=scan.pdf"],
+            [*keys, "--attachment=payment.txt", "--salt-file=scan.pdf.salt"],
+            ["--compact", f"--certificate-output={output_path}"],
+        ]:
+            arguments = ["verify", document, *options]
+            expected = run_verifier("kiravale", *arguments)
+            assert run_verifier(SDK_PYTHON, "-m", "kiravale", *arguments) == expected, arguments
+            statuses.add(expected[0])
+    assert statuses == {0, 1}

@@ -3,11 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use kiravale_client::encryption::{DecryptionError, DecryptionReport, EncryptedPayload};
 use kiravale_client::{Consortium, EncryptionKey};
 use kiravale_types::CommitCertificate;
+use kiravale_types::governance::EncryptionPublicKey;
+use kiravale_types::key_file::read_public_pem;
 
 use crate::output::escape_text;
 
@@ -46,6 +48,18 @@ impl EncryptionArguments {
 /// The file may be protected by a password.
 pub fn read_encryption_key(path: &Path) -> Result<EncryptionKey> {
     kiravale_keys::read_key_pem(path, EncryptionKey::from_pem)
+}
+
+/// Reads a public key file, or the public half of a private one.
+pub fn read_public_encryption_key(path: &Path) -> Result<EncryptionPublicKey> {
+    // Only a private key must be unreadable for others. A pipe always is, and can be read only once.
+    if path.is_file()
+        && let Ok(Some(pem)) = read_public_pem(path)
+    {
+        return EncryptionKey::parse_public_key(&pem)
+            .with_context(|| format!("cannot read key file {path:?}"));
+    }
+    kiravale_keys::read_key_pem(path, EncryptionKey::parse_public_key)
 }
 
 impl<'a> DecryptedCertificate<'a> {

@@ -136,15 +136,21 @@ impl Consortium {
         Ok(member)
     }
 
-    /// Returns `certificate` in version 2, with the result of [`Consortium::find_member`].
-    pub fn attribute_certificate(&self, certificate: CommitCertificate) -> CommitCertificate {
-        if certificate.version == CommitCertificate::ATTRIBUTED_VERSION {
+    /// Returns `certificate` in version 2, with every known set change that it needs. One of version 1
+    /// gets the result of [`Consortium::find_member`].
+    pub fn attribute_certificate(&self, mut certificate: CommitCertificate) -> CommitCertificate {
+        let (key, committee) = (certificate.entry.request.get_client(), self.get_committee());
+        if certificate.set_changes.len() as u64 > committee.get_number() {
             return certificate;
         }
-        let (key, committee) = (certificate.entry.request.get_client(), self.get_committee());
+        if certificate.version == CommitCertificate::ATTRIBUTED_VERSION {
+            let (member, proof) =
+                (certificate.member.take(), std::mem::take(&mut certificate.member_proof));
+            return certificate.with_member(member, proof, &committee);
+        }
         let (member, proof) = self.members.read().get(&key).cloned().unzip();
         let member = member.or_else(|| committee.find_member_name(&key).map(str::to_owned));
-        certificate.with_member(member, proof.unwrap_or_default(), &self.get_committee())
+        certificate.with_member(member, proof.unwrap_or_default(), &committee)
     }
 
     /// Returns whether `recorded` is known to have the id of `key`, and its signer (R2). Only the

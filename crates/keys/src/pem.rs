@@ -10,7 +10,7 @@ use pkcs8::{EncryptedPrivateKeyInfoRef, LineEnding, PrivateKeyInfoRef, SecretDoc
 use zeroize::Zeroizing;
 
 use crate::KeySource;
-use crate::secret::read_password;
+use crate::secret::read_passwords;
 
 /// Reads a private key file, decrypts it if it is encrypted, and passes its PEM text to `parse_pem`.
 pub fn read_key_pem<T>(path: &Path, parse_pem: impl FnOnce(&str) -> io::Result<T>) -> Result<T> {
@@ -28,7 +28,7 @@ fn read_decrypted_pem(path: &Path) -> Result<Zeroizing<String>> {
     let (_, document) = SecretDocument::from_pem(&pem)?;
     let encrypted_key: EncryptedPrivateKeyInfoRef =
         document.decode_msg().context("expected encryption with PBES2, as by `openssl pkcs8`")?;
-    let key = encrypted_key.decrypt(read_password(path)?.as_bytes());
-    let key = key.ok().context("the password is wrong")?;
+    let key = read_passwords(path)?.iter().find_map(|it| encrypted_key.decrypt(it.as_bytes()).ok());
+    let key = key.context("the password is wrong")?;
     Ok(key.to_pem(PrivateKeyInfoRef::PEM_LABEL, LineEnding::LF)?)
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::path::Path;
+use std::sync::OnceLock;
 
 use zeroize::Zeroizing;
 
@@ -11,23 +12,35 @@ const MAX_SECRET_FILE_BYTES: u64 = 4096;
 
 pub type Secret = Zeroizing<String>;
 
-pub fn read_password(key_path: &Path) -> io::Result<Secret> {
-    match std::env::var_os(PASSWORD_FILE_VARIABLE) {
-        Some(path) => read_secret_file(path.as_ref()),
-        None => prompt_for_secret(
-            &format!("Password of {key_path:?}: "),
-            &format!("the key is encrypted; set {PASSWORD_FILE_VARIABLE}"),
-        ),
-    }
+/// Returns the password, and then the other form that a CRLF file gives it in OpenSSL, which keeps the CR.
+pub fn read_passwords(key_path: &Path) -> io::Result<Vec<Secret>> {
+    /// The file may be a pipe, and a command may open several keys.
+    static FILE_LINE: OnceLock<Secret> = OnceLock::new();
+    let Some(path) = std::env::var_os(PASSWORD_FILE_VARIABLE) else {
+        let advice = format!("the key is encrypted; set {PASSWORD_FILE_VARIABLE}");
+        return Ok(vec![prompt_for_secret(&format!("Password of {key_path:?}: "), &advice)?]);
+    };
+    let line = match FILE_LINE.get() {
+        Some(line) => line,
+        None => read_first_line(path.as_ref()).map(|line| FILE_LINE.get_or_init(|| line))?,
+    };
+    let forms = line.strip_suffix('\r').into_iter().chain([line.as_str()]);
+    Ok(forms.map(|form| form.to_owned().into()).collect())
 }
 
 /// Returns the first line. Its spaces are part of the secret.
 pub fn read_secret_file(path: &Path) -> io::Result<Secret> {
+    let line = read_first_line(path)?;
+    Ok(line.strip_suffix('\r').unwrap_or(&line).to_owned().into())
+}
+
+/// Returns the text before the first LF.
+fn read_first_line(path: &Path) -> io::Result<Secret> {
     let text = File::open(path)
         .and_then(|file| io::read_to_string(file.take(MAX_SECRET_FILE_BYTES)))
         .map(Zeroizing::new)
         .map_err(|error| io::Error::other(format!("cannot read {path:?}: {error}")))?;
-    let line = text.trim_start_matches('\u{feff}').lines().next();
+    let line = text.trim_start_matches('\u{feff}').split('\n').next();
     Ok(line.unwrap_or_default().to_owned().into())
 }
 

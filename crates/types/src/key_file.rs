@@ -57,14 +57,17 @@ pub fn parse_key_pem(pem: &str) -> io::Result<SecretKey> {
 
 /// Reads the output of `openssl pkey -pubout`. It returns `None` for a file of another kind.
 pub fn read_public_key_file(path: &Path) -> io::Result<Option<PublicKey>> {
-    let pem = read_pem(File::open(path)?, "PUBLIC KEY")?;
-    if !pem.contains("-----BEGIN PUBLIC KEY-----") {
-        return Ok(None);
-    }
+    let Some(pem) = read_public_pem(path)? else { return Ok(None) };
     PublicKeyBytes::from_public_key_pem(&pem).map(|key| Some(PublicKey(key.0))).map_err(|error| {
         let message = format!("expected an Ed25519 public key in PEM format: {error}");
         io::Error::new(io::ErrorKind::InvalidData, message)
     })
+}
+
+/// Like [`read_public_key_file`], for the PEM block of a key of any algorithm.
+pub fn read_public_pem(path: &Path) -> io::Result<Option<String>> {
+    let pem = read_pem(File::open(path)?, "PUBLIC KEY")?;
+    Ok(pem.contains("-----BEGIN PUBLIC KEY-----").then_some(pem))
 }
 
 /// Returns the text up to the end of the block with `label`, without surrounding white space.

@@ -1,9 +1,12 @@
 """Verified certificates and evidence as text, exactly as `kiravale verify` prints them."""
 
+from collections.abc import Sequence
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
 from typing import Any
 
+from kiravale._attachment import parse_attachment
+from kiravale._decryption import EncryptedPayload, NotRecipientError, Plaintext
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
 from kiravale.evidence import (
@@ -18,6 +21,7 @@ from kiravale.stream import StreamRejection, WriterNames
 from kiravale.stream_proof import StreamProof, StreamStatus
 
 _MAX_PAYLOAD_PREVIEW_BYTES = 2048
+_MAX_LISTED_PLAINTEXT_BYTES = 200
 _LAST_FORMATTED_TIMESTAMP = 253_402_207_200_000
 _OFFENSE_TEXTS = {
     ConflictingVotes: "signed two conflicting votes or proposals",
@@ -44,7 +48,9 @@ _LEADING_MARK_RANGES = (
 )  # fmt: skip
 
 
-def format_record(certificate: CommitCertificate, consortium: Consortium) -> str:
+def format_record(
+    certificate: CommitCertificate, consortium: Consortium, plaintext: Plaintext
+) -> str:
     entry, head = certificate.entry, certificate.head
     envelope, votes = entry.request.envelope, head.votes
     consortium = consortium.copy_with_changes(certificate.set_changes)
@@ -69,10 +75,25 @@ def format_record(certificate: CommitCertificate, consortium: Consortium) -> str
     lines = [format_fields(fields), *streams, format_fields({"payload": payload})]
     if entry.request.rejected_kind:
         return "\n".join([*lines, "  (not recorded)"])
-    return "\n".join([*lines, *_format_payload_preview(entry.request.payload)])
+    if encrypted := EncryptedPayload.from_request(entry.request):
+        recipients = f"for {len(encrypted.slots)} recipients, the sender included"
+        lines.append(format_fields({"encrypted": recipients}))
+    if isinstance(plaintext, bytes):
+        lines += _format_payload_preview(plaintext)
+    elif isinstance(plaintext, NotRecipientError):
+        lines.append("  (only the --encryption-key of a recipient decrypts it)")
+    else:
+        lines.append(f"  ({plaintext})")
+    return "\n".join(lines)
 
 
-def format_stream(proof: StreamProof, status: StreamStatus, consortium: Consortium) -> str:
+def format_stream(
+    proof: StreamProof,
+    status: StreamStatus,
+    consortium: Consortium,
+    decryptions: Sequence[dict[str, str]],
+) -> str:
+    """`decryptions` has the result of `build_report` for each entry."""
     report = summarize_stream(proof, status)
     fields = {
         "stream": proof.name,
@@ -84,7 +105,7 @@ def format_stream(proof: StreamProof, status: StreamStatus, consortium: Consorti
         f"with {report['end_position']} entries",
     }
     lines, consortium = [format_fields(fields)], consortium.copy_with_changes(proof.set_changes)
-    for entry in (certificate.entry for certificate in proof.entries):
+    for entry, decryption in zip((it.entry for it in proof.entries), decryptions, strict=True):
         state, envelope = (
             entry.request.get_stream_states()[status.stream_id],
             entry.request.envelope,
@@ -93,7 +114,7 @@ def format_stream(proof: StreamProof, status: StreamStatus, consortium: Consorti
             f"{state.version:>6}  position {entry.position}  {format_timestamp(entry.timestamp)}  "
             f"{envelope.kind.name.lower()}  "
             f"{escape_text(consortium.format_member(state.last_writer))}  "
-            f"{escape_text(envelope.trade_id)}"
+            f"{escape_text(envelope.trade_id)}{_format_decryption(decryption)}"
         )
     return "\n".join(lines)
 
@@ -111,6 +132,13 @@ def summarize_stream(proof: StreamProof, status: StreamStatus) -> dict[str, Any]
         "head_timestamp": header.timestamp if header else 0,
         "end_position": header.entry_count if header else 0,
     }
+
+
+def _format_decryption(report: dict[str, str]) -> str:
+    if (text := report.get("plaintext")) is None:
+        return f"  {report['encryption']}" if report else ""
+    preview = text.encode()[:_MAX_LISTED_PLAINTEXT_BYTES].decode(errors="ignore")
+    return f"  decrypted: {escape_text(preview)}{'' if preview == text else '...'}"
 
 
 def _describe_reassignment(status: StreamStatus) -> str | None:
@@ -173,6 +201,8 @@ def escape_text(text: str) -> str:
 
 def _format_payload_preview(payload: bytes) -> list[str]:
     """Prefixes each line, so that a payload cannot pass for other fields."""
+    if digest := parse_attachment(payload):
+        return [format_fields({"attachment": f"salted digest {digest.hex()}"})]
     try:
         payload.decode()
     except UnicodeDecodeError:

@@ -152,14 +152,20 @@ class Consortium:
             )
 
     def attribute_certificate(self, certificate: CommitCertificate) -> CommitCertificate:
-        """Returns `certificate` in version 2, with the result of `find_member`."""
-        if certificate.version == 2:
+        """Returns `certificate` in version 2, with every known set change that it needs.
+
+        One of version 1 gets the result of `find_member`.
+        """
+        if len(certificate.set_changes) > len(self._changes):
             return certificate
         key = certificate.entry.request.envelope.client
         member, proof = self._member_proofs.get(key, (self._initial_members.get(key), ()))
+        if certificate.version == 2:
+            member, proof = certificate.member, certificate.member_proof
         height = max(it.head.header.height for it in (certificate, *proof))
         # A candidate signs its Match with a key that only a later set has.
-        height = max(height, self._find_admission_height(key) + 1)
+        if member is not None:
+            height = max(height, self._find_admission_height(key) + 1)
         changes = tuple(it for it in self._changes if it.entry.height < height)
         return replace(
             certificate, version=2, member=member, member_proof=proof, set_changes=changes

@@ -4,10 +4,10 @@ from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from kiravale._arguments import check_public_key
+from kiravale._arguments import check_bytes, check_public_key
 from kiravale.encoding import FilePath
 from kiravale.errors import FormatError
-from kiravale.signer import read_private_key
+from kiravale.signer import parse_private_key, read_key_text
 
 
 class EncryptionKey:
@@ -21,7 +21,12 @@ class EncryptionKey:
     @classmethod
     def read_key_file(cls, path: FilePath, password: bytes | None = None) -> Self:
         """Reads a PKCS#8 PEM file, as `kiravale keygen --encryption` writes it."""
-        key = read_private_key(path, password)
+        password = None if password is None else check_bytes("password", password)
+        return cls._parse_pem(path, read_key_text(path), password)
+
+    @classmethod
+    def _parse_pem(cls, path: FilePath, pem: str, password: bytes | None) -> Self:
+        key = parse_private_key(path, pem, password)
         if not isinstance(key, X25519PrivateKey):
             raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected X25519')
         return cls(key.private_bytes_raw())

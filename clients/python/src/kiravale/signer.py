@@ -16,12 +16,19 @@ from kiravale.errors import FormatError, SignerError
 _MAX_KEY_FILE_BYTES = 4096
 
 
-def read_private_key(path: FilePath, password: bytes | None) -> object:
-    password = None if password is None else check_bytes("password", password)
+def read_key_text(path: FilePath) -> str:
     if str(path).strip().lower().startswith("pkcs11:"):
         raise FormatError("path is a PKCS#11 URI, expected a key file")
     try:
-        return load_pem_private_key(read_text_file(path, _MAX_KEY_FILE_BYTES).encode(), password)
+        return read_text_file(path, _MAX_KEY_FILE_BYTES)
+    except FormatError as error:
+        raise FormatError(f'cannot read key file "{path}": {error}') from None
+
+
+def parse_private_key(path: FilePath, pem: str, password: bytes | None) -> object:
+    """`pem` is the text of the file at `path`."""
+    try:
+        return load_pem_private_key(pem.encode(), password)
     except (ValueError, TypeError, UnsupportedAlgorithm) as error:
         raise FormatError(f'cannot read key file "{path}": {error}') from None
 
@@ -46,7 +53,8 @@ class Signer:
     @classmethod
     def read_key_file(cls, path: FilePath, password: bytes | None = None) -> Self:
         """Reads a PKCS#8 PEM file, as `kiravale keygen` and `openssl genpkey` write it."""
-        key = read_private_key(path, password)
+        password = None if password is None else check_bytes("password", password)
+        key = parse_private_key(path, read_key_text(path), password)
         if not isinstance(key, Ed25519PrivateKey):
             raise FormatError(f'key file "{path}" holds a {type(key).__name__}, expected Ed25519')
         signer = cls(key.public_key().public_bytes_raw(), key.sign)

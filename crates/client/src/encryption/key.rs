@@ -10,7 +10,10 @@ use kiravale_types::governance::EncryptionPublicKey;
 use kiravale_types::key_file::{read_private_pem, write_private_pem};
 use pkcs8::der::asn1::OctetStringRef;
 use pkcs8::der::{Decode, Encode, EncodePem};
-use pkcs8::{AlgorithmIdentifierRef, ObjectIdentifier, PrivateKeyInfoRef, SecretDocument};
+use pkcs8::{
+    AlgorithmIdentifierRef, Document, ObjectIdentifier, PrivateKeyInfoRef, SecretDocument,
+    SubjectPublicKeyInfoRef,
+};
 use tokio_rustls::rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_CHACHA20_POLY1305 as SUITE;
 use tokio_rustls::rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
 
@@ -46,6 +49,17 @@ impl EncryptionKey {
     pub fn from_pem(pem: &str) -> io::Result<Self> {
         let message = "expected an X25519 key in PKCS#8 PEM format, as `kiravale keygen --encryption` writes it";
         Self::parse_pem(pem).ok_or(io::Error::new(io::ErrorKind::InvalidData, message))
+    }
+
+    /// Parses a public key as `openssl pkey -pubout` writes it, or else a private key for its public half.
+    pub fn parse_public_key(pem: &str) -> io::Result<EncryptionPublicKey> {
+        let Ok(("PUBLIC KEY", document)) = Document::from_pem(pem) else {
+            return Self::from_pem(pem).map(|key| key.public_key);
+        };
+        let info = document.decode_msg::<SubjectPublicKeyInfoRef>().ok();
+        let info = info.filter(|info| info.algorithm == X25519_ALGORITHM);
+        let key = info.and_then(|info| info.subject_public_key.as_bytes()?.try_into().ok());
+        key.ok_or(io::Error::new(io::ErrorKind::InvalidData, "expected an X25519 public key"))
     }
 
     /// Reads a key file, with the checks of [`kiravale_types::key_file::read_key_file`].

@@ -14,7 +14,7 @@ use kiravale_types::{
 };
 
 use crate::descriptor::{Descriptor, MemberDescriptor};
-use crate::encryption::read_encryption_key;
+use crate::encryption::read_public_encryption_key;
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
 #[derive(clap::Subcommand)]
@@ -47,7 +47,7 @@ pub enum MemberAction {
     ReplaceKey(NewKey),
     /// Register or replace the key for which others encrypt. For an auditor it is a proposal
     RegisterEncryptionKey {
-        /// The file from `kiravale keygen --encryption`, or its public key in hexadecimal
+        /// The file from `kiravale keygen --encryption`, or its public key as a file or in hexadecimal
         encryption_key: String,
         /// The auditor that holds the key
         #[arg(long, value_name = "NAME", conflicts_with = "member")]
@@ -212,8 +212,7 @@ impl MemberAction {
                 GovernanceAction::RevokeClient { member: get_name(owner)?, public_key }
             }
             Self::RegisterEncryptionKey { encryption_key: text, auditor, owner } => {
-                let read_file =
-                    |_| read_encryption_key(text.as_ref()).map(|key| key.get_public_key());
+                let read_file = |_| read_public_encryption_key(text.as_ref());
                 let holder = match auditor {
                     Some(name) => KeyHolder::Auditor(name),
                     None => KeyHolder::Member(get_name(owner)?),
