@@ -136,6 +136,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [The first runs on 31 machines](real-machines.md)
 - [Peak load on one machine without AVX-512 IFMA](saturated-machine.md)
 - [Release 0.4 on separate machines](separate-machines-0.4.md)
+- [Where the time of the main job goes](where-the-time-goes.md)
 - [Batch verification of client signatures](signature-verification.md)
 - [Where the main job's milliseconds went, and routing by slack](slack.md)
 - [What the fixes of release 0.5.0 cost](cost-of-the-fixes-0.5.md)

@@ -17,3 +17,5 @@ target/release/kiravale bench workloads/maintenance.toml --data-directory /dev/s
 
 Every run certified all 1,326,001 requests, with 9 switches and no violation. Four of the six were invalid, so the latencies show no difference, and exclude none either.
 This ledger is too small to show the cost of the whole check.
+
+[On 31 machines with disks](where-the-time-goes.md#all-runs), a sync of the vote log takes 4.0 to 4.4 ms instead of 2.4.
