@@ -16,6 +16,8 @@ pub const CURRENT_ROUND_TRIP_SAMPLE_COUNT: usize = 7;
 pub const UNLOADED_ROUND_TRIP_SAMPLE_COUNT: usize = 48;
 /// Assumed for a link that has not been measured.
 pub const DEFAULT_ROUND_TRIP: Duration = ms(300);
+/// B7: the longest round trip between continents. The step timeout's margin covers one such link.
+pub const NORMAL_ROUND_TRIP: Duration = ms(350);
 /// Caps the round trip to one peer, which that peer can inflate. That of a quorum has no cap (B7).
 pub const MAX_ROUND_TRIP: Duration = ms(1000);
 /// The time between two reports of a validator's round trips (F7).
@@ -163,6 +165,8 @@ pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 pub const PROCESSING_MARGIN: Duration = ms(100);
 /// How long leaders order only available batches, after a missed deadline.
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
+/// B6: after this many deadlines, an open view orders a batch that exceeds its limit per lane.
+pub const OMITTED_BATCH_DEADLINE_COUNT: u32 = 4;
 /// The live path closes no gap of more blocks, even if a quorum needs the validator (D5).
 pub const SUBSCRIBED_BLOCK_COUNT: u64 = 128;
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
@@ -171,6 +175,13 @@ pub const EVICTION_AGE: Duration = ms(1000);
 pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
 /// The time between repeated announcements of batches that stay uncommitted.
 pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
+/// The part of the batches' uplink for each of these: announcements of new batches, besides those to
+/// leaders; announcements of earlier batches; and resent certificates (D1).
+pub const CONTROL_UPLINK_FRACTION: f64 = 0.1;
+/// The limit of each of those rates on a faster link, or on one whose rate is unknown.
+pub const MAX_CONTROL_BYTES_PER_S: u64 = 12_500_000;
+/// How far each may run ahead of its rate.
+pub const CONTROL_BURST: Duration = ms(2000);
 /// A validator verifies every batch on receipt while its processor backlog plus twice the pacing
 /// interval's growth is at most this.
 pub const IDLE_BACKLOG: Duration = ms(40);

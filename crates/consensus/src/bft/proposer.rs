@@ -85,8 +85,9 @@ impl Bft {
             }
         };
         // The next view is open if work is overdue by then (B6), and this validator could not join its draw.
-        let is_on_time = get_batch_deadline(context, Duration::ZERO)
-            .is_none_or(|it| env.get_time() + env.timing.quorum_round_trip < it);
+        let is_on_time =
+            get_batch_deadline(context, self.get_notarized_state(context), Duration::ZERO)
+                .is_none_or(|it| env.get_time() + env.timing.quorum_round_trip < it);
         let is_permitted = leader == env.config.own_index
             && is_on_time
             && view < self.terms.get_last_view(last_view.next())

@@ -77,7 +77,7 @@ impl LeaderSchedule {
     ) -> ValidatorIndex {
         let is_down = |&it: &ValidatorIndex| {
             peers.has_stable_quorum()
-                && (peers.is_stalled(it) || peers.is_far_behind(it))
+                && (peers.is_stalled(it) || peers.is_far_behind(it) || peers.is_lagging(it))
                 && peers.get_successor(it).is_none()
         };
         let views =

@@ -10,6 +10,7 @@ use super::views::get_batch_deadline;
 use crate::BftProposal;
 use crate::dissemination::Environment;
 use crate::instance::Context;
+use crate::policy::SYNCS_PER_COMMIT;
 use crate::readiness::{NotReady, Readiness};
 
 impl Bft {
@@ -250,11 +251,13 @@ impl Bft {
             .get_last_vote(VoteKind::Notarize, self.epoch)
             .filter(|vote| vote.round >= self.terms.get_first_view(view).0)
             .map(|vote| vote.digest);
-        let block_since = voted_head.and_then(|head| context.chain.tree.get_oldest_arrival(head));
+        let notarized = self.get_notarized_state(context);
+        let block_since = voted_head
+            .and_then(|head| context.chain.tree.get_oldest_arrival(head, notarized.header.height));
         let block_deadline = block_since.and_then(|since| {
             context.env.get_commit_deadline(since.max(self.current.leading_since))
         });
-        let batch_deadline = get_batch_deadline(context, self.current.leading_since)
+        let batch_deadline = get_batch_deadline(context, notarized, self.current.leading_since)
             .into_iter()
             .chain(block_deadline)
             .min();
@@ -301,7 +304,11 @@ impl Bft {
             return Some("nullify_no_candidate");
         }
         if let Some(deadline) = self.current.handover_deadline.filter(|_| !self.current.is_open) {
-            return env.is_due(deadline).then_some("nullify_handover_late");
+            // B7: an open view would need the same slow quorum for the histories and for each vote.
+            let delay = env.timing.get_vote_delay() + env.timing.get_excess_round_trip();
+            return env
+                .is_due(deadline + SYNCS_PER_COMMIT * delay)
+                .then_some("nullify_handover_late");
         }
         let started_at = pending_since.max(self.current.progressed_at);
         let mut deadline = started_at + self.timeouts.get_step_timeout(env, has_voted);

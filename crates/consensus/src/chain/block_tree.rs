@@ -131,9 +131,10 @@ impl BlockTree {
         inputs.chain(self.iter_own_build_inputs()).flat_map(|inputs| inputs.tips.iter().copied())
     }
 
-    /// Returns when the lowest uncommitted ancestor of the block `hash` arrived from a peer.
-    pub fn get_oldest_arrival(&self, hash: Digest) -> Option<Duration> {
-        self.nodes[&self.iter_ancestors(hash).last()?.0].received_at
+    /// Returns when the lowest ancestor of the block `hash` that is above `height` arrived from a peer.
+    pub fn get_oldest_arrival(&self, hash: Digest, height: Height) -> Option<Duration> {
+        let ancestors = self.iter_ancestors(hash).take_while(|(_, header)| header.height > height);
+        self.nodes[&ancestors.last()?.0].received_at
     }
 
     /// Keeps a well-formed block whose header hash is `hash`.

@@ -16,7 +16,9 @@ use kiravale_types::{
 use crate::dissemination::fetcher::Fetcher;
 use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::dissemination::peers::{Peers, Timing};
-use crate::policy::{FETCH_DELAY, PROCESSING_MARGIN};
+use crate::policy::{
+    CONTROL_UPLINK_FRACTION, FETCH_DELAY, MAX_CONTROL_BYTES_PER_S, PROCESSING_MARGIN,
+};
 use crate::reindexing::Reindexing;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
 
@@ -118,6 +120,13 @@ impl Environment {
     pub fn get_processing_margin(&self) -> Duration {
         let min_interval = self.config.parameters.min_pacing_interval;
         PROCESSING_MARGIN + 3 * self.timing.pacing_interval.saturating_sub(min_interval)
+    }
+
+    /// L3, D1: returns the bytes per second of one peer's budget for a kind of control message. Equal
+    /// shares also limit what a validator receives.
+    pub fn compute_control_rate(&self) -> u64 {
+        let total_rate = (self.grants.uplink_rate as f64 * CONTROL_UPLINK_FRACTION) as u64;
+        total_rate.min(MAX_CONTROL_BYTES_PER_S) / self.get_committee().get_size() as u64
     }
 
     /// Returns whether the link to `peer` has closed, which makes it silent with no timeout.

@@ -84,7 +84,11 @@ impl Validator {
         let active_voters = env.get_committee().iter_validators().filter(is_active).collect();
         lanes.set_active_voters(env, active_voters);
         lanes.update_verification_role(env);
-        switch_policy.observation.sample_peers(env);
+        switch_policy.observation.sample_peers(
+            env,
+            chain.get_height(),
+            self.instance.is_commit_expected(),
+        );
         let is_report_due = self.heartbeat_timers.round_trips_at <= env.get_time();
         let leader = self.instance.get_summary().leader.unwrap_or(env.slack.leader);
         if is_report_due || leader != env.slack.leader {
@@ -126,7 +130,7 @@ impl Validator {
         heartbeat.echo_us = heartbeat.echo_us.and_then(|echo_us| echo_us.checked_sub(suspended_us));
         env.peers.record_heartbeat(from, heartbeat, lag, env.get_time());
         if lacks_statements || has_subscribed {
-            lanes.announce_held(env, Recipient::One(from), Duration::ZERO);
+            lanes.reannounce_held(env, from);
         }
         self.uplink.own_lane.send_window.handle_acknowledgement(env, from, &heartbeat.flow);
         self.uplink.broadcast.handle_heartbeat(env, from, &heartbeat);

@@ -1,13 +1,19 @@
 //! The resending that makes up for lost messages (D1).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kiravale_types::{Committee, Epoch, Height, ValidatorIndex, ValidatorSet, View, VoteKind};
+use kiravale_types::{
+    Committee, Epoch, Height, TokenBucket, ValidatorIndex, ValidatorSet, View, VoteKind,
+};
 
 use super::Validator;
+use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
 use crate::instance::Context;
-use crate::policy::{MAX_ASSIST_INTERVAL, MAX_DOWNLOAD_ASSIST_INTERVAL, RESEND_TIMEOUT};
+use crate::policy::{
+    CONTROL_BURST, MAX_ASSIST_INTERVAL, MAX_DOWNLOAD_ASSIST_INTERVAL, RESEND_TIMEOUT,
+};
 use crate::{Heartbeat, Message, Recipient};
 
 /// Older nullifications are not resent. A peer that lacks them fetches them (B1).
@@ -22,6 +28,10 @@ pub(super) struct Retransmission {
     assistance: Vec<Assistance>,
     /// The peers that have connected, and get the instance's messages once they can use them.
     deferred_peers: ValidatorSet,
+    /// The bytes of earlier certificates that may be resent to all peers.
+    broadcast_budget: TokenBucket,
+    /// By peer, the same for that peer alone.
+    peer_budgets: Vec<TokenBucket>,
 }
 
 /// The last answer to a heartbeat that showed its sender behind.
@@ -41,7 +51,32 @@ impl Retransmission {
             stall: None,
             assistance: vec![Assistance::default(); committee.get_size()],
             deferred_peers: ValidatorSet::default(),
+            broadcast_budget: TokenBucket::new(0, CONTROL_BURST),
+            peer_budgets: vec![TokenBucket::new(0, CONTROL_BURST); committee.get_size()],
         }
+    }
+
+    /// Keeps the last certificate of each kind in `messages`, and earlier ones within the budget of
+    /// `recipient`. Their number grows with a stall, and a peer fetches any that a proposal needs (B1).
+    fn limit_certificates(
+        &mut self,
+        env: &Environment,
+        recipient: Recipient,
+        messages: &mut Vec<Message>,
+    ) {
+        let budget = match recipient {
+            Recipient::All => &mut self.broadcast_budget,
+            Recipient::One(peer) => &mut self.peer_budgets[peer.as_usize()],
+        };
+        budget.set_rate(env.compute_control_rate(), env.get_time());
+        let mut kinds = BTreeSet::new();
+        messages.reverse();
+        messages.retain(|message| {
+            let Message::Certificate(votes) = message else { return true };
+            let byte_count = size_of_val(votes.signatures.as_slice());
+            kinds.insert(votes.body.kind) || budget.try_take_tokens(byte_count, env.get_time())
+        });
+        messages.reverse();
     }
 }
 
@@ -83,7 +118,7 @@ impl Validator {
         }
         let Context { env, lanes, .. } = &mut self.context;
         self.recovery.send_query(env, peer);
-        lanes.announce_held(env, Recipient::One(peer), Duration::ZERO);
+        lanes.reannounce_held(env, peer);
         // All validators send these for each connection, which would fill a slow link for seconds.
         let epoch = self.instance.get_summary().epoch;
         let heartbeat = env.peers.get_heartbeat(peer);
@@ -159,6 +194,7 @@ impl Validator {
                 if votes.body.kind == VoteKind::Nullify && terms.get_term(View(votes.body.round)) < first_term)
         });
         let Context { env, voter, .. } = &mut self.context;
+        self.retransmission.limit_certificates(env, recipient, &mut retained);
         let epoch = Some(self.instance.get_summary().epoch);
         let votes = voter.iter_resendable().map(Message::from);
         for message in retained.into_iter().chain(votes.filter(|vote| vote.get_epoch() == epoch)) {

@@ -1,4 +1,4 @@
-//! L3: the announcements of a stall have a budget.
+//! L3, D1: the announcements and resent certificates of a stall have a budget.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -57,22 +57,52 @@ fn submit_at_each_validator(script: &mut Script) {
 }
 
 #[test]
-#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
 fn repeated_announcements_stay_within_the_budget() {
     assert_bounded_announcements(|_| {});
 }
 
 #[test]
-#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
 fn announcements_of_new_batches_stay_within_the_budget() {
     assert_bounded_announcements(submit_at_each_validator);
 }
 
 /// A full send queue is reported as a reconnection.
 #[test]
-#[should_panic(expected = "announcements exceed MAX_BYTE_COUNT")]
 fn announcements_after_reconnections_stay_within_the_budget() {
     assert_bounded_announcements(|script| {
         script.push_event(0, Event::PeerConnected(ValidatorIndex(1)));
+    });
+}
+
+/// No finalize vote arrives, so the notarization of each view stays. A full send queue is reported as a
+/// reconnection.
+#[test]
+fn resent_certificates_do_not_grow_with_the_unfinalized_views() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.pin_bft_mode = true;
+        settings.parameters.uplink_mbit_s = 1.try_into().ok();
+    };
+    run_with_seed(10, 0, edit_settings, |script| {
+        let certificate_count = Rc::new(Cell::new(0));
+        let counter = certificate_count.clone();
+        script.drop_packets(move |packet| {
+            let is_certificate = matches!(packet.get_message(), Some(Message::Certificate(_)));
+            if is_certificate && (packet.source, packet.destination) == (0, 1) {
+                counter.set(counter.get() + 1);
+            }
+            has_kind(packet, VoteKind::Finalize)
+        });
+        repeat_action(script, 40, |script| _ = script.submit_new_request(0))?;
+        assert!(script.read_status(0).view.0 > 20);
+        certificate_count.set(0);
+        let reconnection_count = 50;
+        repeat_action(script, reconnection_count, |script| {
+            script.push_event(0, Event::PeerConnected(ValidatorIndex(1)));
+        })?;
+        let certificate_count = certificate_count.get();
+        let expected_counts = reconnection_count..3 * reconnection_count;
+        assert!(expected_counts.contains(&certificate_count), "{certificate_count} are resent");
+        script.deliver_all();
+        script.require_progress(&script.list_nodes())
     });
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::Message;
+use kiravale_consensus::{Message, Parameters};
 use kiravale_ledger::DiskFaults;
-use kiravale_simulator::{LinkFaults, NodeId, Packet};
+use kiravale_simulator::{LinkFaults, NodeId, Packet, Settings};
 
-use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
+use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_seed, run_with_settings};
 use crate::slow_links::set_round_trip;
 
 pub fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
@@ -52,6 +52,37 @@ fn quorum_commits_however_slow_its_disks_are() {
 #[test]
 fn quorum_commits_if_one_disk_and_another_link_are_slow() {
     commit_with_slow_disk_and_slow_link(20);
+}
+
+/// A commit can wait for three syncs in series, and the slow disk's validator can lose a term as a leader.
+#[test]
+fn commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.observation_window = Parameters::default().observation_window;
+    };
+    for (disk_ms, link_ms) in [(700, 1000), (1500, 2000), (4000, 4000), (1500, 8000)] {
+        let [fsync_delay, round_trip] = [disk_ms, link_ms].map(Duration::from_millis);
+        let max_gap = 6 * fsync_delay.min(round_trip);
+        run_with_seed(4, 0, edit_settings, |script| {
+            script.wait_for_optimistic_mode()?;
+            let [fast, slow_disk, slow_link, _] = script.assign_roles();
+            script.set_request_rate(5.0);
+            set_fsync_delay(script, &[slow_disk], fsync_delay)?;
+            set_round_trip(script, &[slow_link], round_trip);
+            // F5: the deadline follows a slow link after 48 heartbeats.
+            script.run_for(Duration::from_secs(20))?;
+            let (end, abort_count) =
+                (script.get_now() + Duration::from_secs(60), script.count_branch("aborted"));
+            while script.get_now() < end {
+                let height = script.get_max_height(&[fast]);
+                let has_committed =
+                    script.try_run_until(max_gap, |it| it.get_max_height(&[fast]) > height)?;
+                assert!(has_committed, "commits pause for over {max_gap:?}");
+            }
+            assert_eq!(script.count_branch("aborted"), abort_count, "the mode keeps switching");
+            Ok(())
+        });
+    }
 }
 
 /// K69.

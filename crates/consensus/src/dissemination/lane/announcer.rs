@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kiravale_types::{BatchId, ValidatorSet};
+use kiravale_types::{BatchId, ValidatorIndex, ValidatorSet};
 
+use super::announcement_budget::{AnnouncementBudget, Priority};
+use super::slots::Lane;
 use crate::dissemination::Environment;
 use crate::reindexing::IndexMap;
-use crate::{Announcement, FlowReport, Message, Recipient};
+use crate::{Announcement, Config, FlowReport, Message, Recipient};
 
 const MAX_ANNOUNCEMENTS_PER_MESSAGE: usize = 4096;
 
-#[derive(Default)]
 pub(super) struct Announcer {
     /// Held batches to announce to every peer.
     broadcasts: BTreeSet<BatchId>,
@@ -20,9 +21,20 @@ pub(super) struct Announcer {
     /// Verified batches, for the peers that need statements.
     statements: BTreeSet<BatchId>,
     announce_at: Duration,
+    pub budget: AnnouncementBudget,
 }
 
 impl Announcer {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            broadcasts: BTreeSet::new(),
+            receipts: BTreeSet::new(),
+            statements: BTreeSet::new(),
+            announce_at: Duration::ZERO,
+            budget: AnnouncementBudget::new(config),
+        }
+    }
+
     pub fn add_broadcast(&mut self, id: BatchId) {
         self.broadcasts.insert(id);
     }
@@ -36,29 +48,57 @@ impl Announcer {
     }
 
     /// Sends at once if `is_broadcasting`, because the announcements then share a packet with a vote.
-    pub fn flush(&mut self, env: &mut Environment, proposers: ValidatorSet, is_broadcasting: bool) {
+    pub fn flush(
+        &mut self,
+        env: &mut Environment,
+        lanes: &mut [Lane],
+        (leader, proposers): (Option<ValidatorIndex>, ValidatorSet),
+        is_broadcasting: bool,
+    ) {
         if self.count_items() == 0 || !(is_broadcasting || env.is_due(self.announce_at)) {
             return;
         }
         // Votes come once per interval, and the margin lets the next one carry the announcements.
-        let announce_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
-        let Self { broadcasts, receipts, statements, .. } =
-            std::mem::replace(self, Self { announce_at, ..Self::default() });
-        // By the lanes whose receipts the peer gets, and whether it needs statements.
+        self.announce_at = env.get_time() + env.timing.pacing_interval * 5 / 4;
+        let [broadcasts, receipts, statements] =
+            [&mut self.broadcasts, &mut self.receipts, &mut self.statements].map(std::mem::take);
+        // By the lanes whose receipts the peer gets, and whether it gets broadcasts and statements.
         let mut entry_lists = BTreeMap::new();
         let all_lanes: ValidatorSet = env.get_committee().iter_validators().collect();
+        let mut recipients = ValidatorSet::default();
         for peer in env.get_committee().iter_validators() {
             let FlowReport { fetched_lanes, needs_statements, .. } =
                 env.peers.get_flow_report(peer).copied().unwrap_or_default();
-            let lanes = if proposers.contains(peer) { all_lanes } else { fetched_lanes };
-            let entries = entry_lists.entry((lanes, needs_statements)).or_insert_with(|| {
-                let held =
-                    broadcasts.iter().chain(receipts.iter().filter(|id| lanes.contains(id.owner)));
+            let count =
+                broadcasts.len() + if proposers.contains(peer) { receipts.len() } else { 0 };
+            // What the leader and the next one get does not grow with n.
+            let is_leader =
+                leader == Some(peer) || proposers.contains(peer) && proposers.len() <= 2;
+            let is_recipient =
+                is_leader || self.budget.try_take_tokens(env, peer, Priority::Early, count);
+            if is_recipient {
+                recipients.insert(peer);
+            }
+            let lanes =
+                if is_recipient && proposers.contains(peer) { all_lanes } else { fetched_lanes };
+            let key = (lanes, is_recipient, needs_statements);
+            let entries = entry_lists.entry(key).or_insert_with(|| {
+                let held = (broadcasts.iter().filter(|_| is_recipient))
+                    .chain(receipts.iter().filter(|id| lanes.contains(id.owner)));
                 let verified = statements.iter().filter(|_| needs_statements);
                 let entries = held.map(|&id| (id, false)).chain(verified.map(|&id| (id, true)));
                 Vec::from_iter(BTreeMap::from_iter(entries))
             });
             send_announcements(env, Recipient::One(peer), entries.iter().copied());
+        }
+        for (ids, peers) in
+            [(broadcasts, recipients), (receipts, recipients.intersection(proposers))]
+        {
+            for id in ids {
+                if let Some(slot) = lanes[id.owner.as_usize()].slots.get_mut(&id) {
+                    slot.informed_peers = slot.informed_peers.union(peers);
+                }
+            }
         }
     }
 
@@ -66,7 +106,8 @@ impl Announcer {
         self.broadcasts.len() + self.receipts.len() + self.statements.len()
     }
 
-    pub fn reindex(&mut self, indexes: &IndexMap) {
+    pub fn reindex(&mut self, config: &Config, indexes: &IndexMap) {
+        self.budget = AnnouncementBudget::new(config);
         for ids in [&mut self.broadcasts, &mut self.receipts, &mut self.statements] {
             *ids = ids.iter().filter_map(|&id| indexes.map_batch_id(id)).collect();
         }

@@ -5,10 +5,12 @@
 //! - Neither f + 1 statements nor f + 1 votes show its validity in time: verify locally (L4).
 //! - A block commits: drop the batches at or below its cut.
 
+mod announcement_budget;
 mod announcer;
 mod fetching;
 mod ordering;
 mod own_lane;
+mod reannouncement;
 mod send_window;
 mod set_change;
 mod slots;
@@ -19,14 +21,14 @@ use std::time::Duration;
 
 use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
 
-use self::announcer::{Announcer, send_announcements};
+use self::announcer::Announcer;
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
 use self::verification::{VerificationRole, is_designated_verifier, is_saturated};
 use crate::dissemination::Environment;
 use crate::policy::{AVAILABLE_ONLY_DURATION, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP};
 use crate::recent_cache::RecentCache;
-use crate::{Config, FetchItem, Recipient, Record};
+use crate::{Config, FetchItem, Record};
 
 const RECENT_BATCH_BYTES: usize = 48 << 20;
 /// The weight of a cached batch beyond its bytes.
@@ -81,7 +83,7 @@ impl Lanes {
             lanes: config.committee.iter_validators().map(|_| Lane::new(config)).collect(),
             committed_cut,
             recent: RecentCache::new(RECENT_BATCH_BYTES),
-            announcer: Announcer::default(),
+            announcer: Announcer::new(config),
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
             paced_batches: Vec::new(),
@@ -112,9 +114,7 @@ impl Lanes {
             self.designated_until = env.get_time() + VERIFIER_OVERLAP;
         }
         let previous = std::mem::replace(&mut self.proposers, proposers);
-        for proposer in proposers.difference(previous).iter() {
-            self.announce_held(env, Recipient::One(proposer), Duration::ZERO);
-        }
+        self.announce_held(env, proposers.difference(previous), Duration::ZERO);
         self.is_catching_up = is_catching_up;
     }
 
@@ -209,7 +209,8 @@ impl Lanes {
         {
             let now = env.get_time();
             self.lanes.iter_mut().for_each(|lane| lane.expire_missing(now));
-            self.announce_held(env, Recipient::All, REANNOUNCE_INTERVAL);
+            let validators = env.get_committee().iter_validators().collect();
+            self.announce_held(env, validators, REANNOUNCE_INTERVAL);
         }
     }
 
@@ -219,7 +220,7 @@ impl Lanes {
         self.verify_paced_batches(env);
         self.expedite_overdue_batches(env);
         self.verify_overdue_batches(env);
-        self.announcer.flush(env, self.proposers, is_broadcasting);
+        self.announcer.flush(env, &mut self.lanes, (self.leader, self.proposers), is_broadcasting);
     }
 
     /// Verifies each batch whose statements are late, and announces to everyone each that no block
@@ -243,16 +244,6 @@ impl Lanes {
                 self.announcer.add_broadcast(id);
             }
         }
-    }
-
-    /// Announces every batch that this validator has held for at least `min_age`.
-    pub fn announce_held(&self, env: &mut Environment, recipient: Recipient, min_age: Duration) {
-        let slots = self.lanes.iter().flat_map(|lane| &lane.slots);
-        let announcements = slots
-            .filter(|(_, slot)| slot.batch.is_some() && slot.updated_at + min_age <= env.get_time())
-            .map(|(&id, slot)| (id, slot.is_verified_locally));
-        let announcements: Vec<_> = announcements.collect();
-        send_announcements(env, recipient, announcements);
     }
 
     pub fn count_items(&self) -> usize {

@@ -1,5 +1,6 @@
 //! L2: which batches may follow a cut. Proposers select tips, and voters expand them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -12,7 +13,10 @@ use kiravale_types::{
 use super::Lanes;
 use super::slots::{Lane, PendingTip, Slot, Validity};
 use crate::dissemination::Environment;
-use crate::policy::{MAX_CHAIN_LENGTH, PROCESSING_MARGIN, UNAVAILABLE_BYTES};
+use crate::dissemination::peers::select_lowest;
+use crate::policy::{
+    MAX_CHAIN_LENGTH, OMITTED_BATCH_DEADLINE_COUNT, PROCESSING_MARGIN, UNAVAILABLE_BYTES,
+};
 use crate::readiness::{NotReady, Readiness};
 
 impl Lanes {
@@ -30,24 +34,64 @@ impl Lanes {
             true => MAX_BATCH_BYTES.min(fetched_bytes as usize / self.lanes.len()),
             false => MAX_BATCH_BYTES,
         };
-        let lanes = env.get_committee().iter_validators().zip(&self.lanes);
-        lanes
-            .filter_map(|(owner, lane)| {
-                lane.select_available_tip(env, parent, owner, max_unheld_bytes)
-            })
-            .collect()
+        let select_tip = |owner: ValidatorIndex, max_bytes: usize| {
+            let limits = (max_bytes.min(env.config.lane_quota_bytes), max_unheld_bytes);
+            self.lanes[owner.as_usize()].select_available_tip(env, parent, owner, limits)
+        };
+        let owners = || env.get_committee().iter_validators();
+        let max_bytes = self.compute_lane_limit(
+            env,
+            parent,
+            owners().filter_map(|it| select_tip(it, usize::MAX)),
+        );
+        // A batch above that limit must commit even if every leader's term fails.
+        let age = OMITTED_BATCH_DEADLINE_COUNT * env.timing.commit_timeout;
+        let pending_tips = self.iter_oldest_pending_tips(|id| !parent.cut.is_below(id));
+        let old_tips =
+            pending_tips.filter(|tip| tip.since + age <= env.get_time() && !has_open_view_failed);
+        let old_lanes: ValidatorSet = old_tips.map(|tip| tip.id.owner).collect();
+        let get_limit =
+            |owner| max_bytes.max(MAX_BATCH_BYTES * usize::from(old_lanes.contains(owner)));
+        owners().filter_map(|owner| select_tip(owner, get_limit(owner))).collect()
+    }
+
+    /// B6: returns the most bytes of one lane in an open view's block: those of the (f + 1)-th longest of
+    /// `tips`, or 1/f of a full batch. Every voter of a quorum must fetch and build that block before
+    /// anything commits, so f faulty owners must not determine its length.
+    fn compute_lane_limit(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        tips: impl Iterator<Item = BatchId>,
+    ) -> usize {
+        let count_bytes = |tip: BatchId| {
+            let mut byte_count = 0;
+            _ = self.lanes[tip.owner.as_usize()].walk_back(env, parent, &tip, &mut |slot| {
+                byte_count += slot.batch.as_ref().map_or(0, |batch| batch.as_bytes().len());
+            });
+            Reverse(byte_count)
+        };
+        let committee = env.get_committee();
+        let Reverse(byte_count) =
+            select_lowest(tips.map(count_bytes), committee.get_weak_quorum()).unwrap_or_default();
+        byte_count.max(MAX_BATCH_BYTES / committee.get_fault_limit())
     }
 
     /// O1, F6: selects the batches that a quorum of active voters holds, and a limited amount that
     /// voters may lack: any valid batch while a total permits, and else available ones up to one answer
     /// per lane. A late lane gets only the latter, and only once voters have had time to fetch them.
+    /// After a missed deadline, a batch counts as held only if every healthy validator has it, as in F5.
     pub fn select_received_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
         let quorum = env.get_committee().get_quorum();
-        let get_unheld_bytes = |slot: &Slot| match &slot.batch {
-            Some(batch) if slot.holders.intersection(self.active_voters).len() < quorum => {
-                batch.as_bytes().len()
-            }
-            _ => 0,
+        let is_available_only = env.get_time() < self.available_only_until;
+        // Faulty validators that vote and announce make a quorum of holders, and can then stop voting.
+        let is_held = |slot: &Slot| {
+            slot.holders.intersection(self.active_voters).len() >= quorum
+                && (!is_available_only
+                    || env.peers.get_healthy().difference(slot.holders).is_empty())
+        };
+        let get_unheld_bytes = |slot: &Slot| {
+            slot.batch.as_ref().filter(|_| !is_held(slot)).map_or(0, |batch| batch.as_bytes().len())
         };
         let sum_ordered_bytes = |lane: &Lane| {
             let ordered = lane.slots.iter().take_while(|(id, _)| !parent.cut.is_below(id));
@@ -64,9 +108,8 @@ impl Lanes {
             let (byte_count, lane_bytes) =
                 (get_unheld_bytes(slot), &mut lane_bytes[owner.as_usize()]);
             let is_late = self.late_lanes.contains(owner);
-            let is_early_permitted = !is_late
-                && self.available_only_until <= env.get_time()
-                && total_bytes < limit.max(UNAVAILABLE_BYTES);
+            let is_early_permitted =
+                !is_late && !is_available_only && total_bytes < limit.max(UNAVAILABLE_BYTES);
             let is_fetch_permitted = *lane_bytes + byte_count <= MAX_BATCH_BYTES
                 && (!is_late || slot.quorum_reached_at + get_fetch_duration(env) <= env.get_time());
             let is_selected = (slot.is_valid() && is_early_permitted)
@@ -232,7 +275,12 @@ impl Lanes {
                     lane.pending_tips.pop_front();
                 }
             }
-            let tip = lane.select_available_tip(env, committed, owner, MAX_BATCH_BYTES);
+            let tip = lane.select_available_tip(
+                env,
+                committed,
+                owner,
+                (env.config.lane_quota_bytes, MAX_BATCH_BYTES),
+            );
             let tip =
                 tip.filter(|&id| lane.pending_tips.back().is_none_or(|newest| newest.id < id));
             let since = env.get_time()
@@ -317,10 +365,10 @@ impl Lane {
         env: &Environment,
         parent: &ChainState,
         owner: ValidatorIndex,
-        max_unheld_bytes: usize,
+        (max_bytes, max_unheld_bytes): (usize, usize),
     ) -> Option<BatchId> {
         let (quorum, mut unheld_bytes) = (env.get_committee().get_quorum(), 0);
-        self.select_tip(parent, owner, (env.config.lane_quota_bytes, MAX_CHAIN_LENGTH), |slot| {
+        self.select_tip(parent, owner, (max_bytes, MAX_CHAIN_LENGTH), |slot| {
             let is_unheld = !env.peers.get_healthy().difference(slot.holders).is_empty();
             let batch = slot.batch.as_ref().filter(|_| is_unheld && slot.is_available(quorum));
             let byte_count = batch.map_or(0, |batch| batch.as_bytes().len());

@@ -23,7 +23,7 @@ impl Lanes {
         self.arrivals.retain_mut(|(_, id)| reindex_id(id));
         self.overdue_batches.retain_mut(reindex_id);
         self.paced_batches.retain_mut(reindex_id);
-        self.announcer.reindex(by_key);
+        self.announcer.reindex(&env.config, by_key);
         by_key.move_values(&mut self.lanes, || Lane::new(&env.config));
         for (owner, lane) in env.get_committee().iter_validators().zip(&mut self.lanes) {
             self.overdue_batches.extend(lane.enter_next_set(env, (previous, by_key), owner));

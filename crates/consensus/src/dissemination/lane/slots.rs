@@ -70,6 +70,10 @@ pub(super) struct Slot {
     pub is_restored: bool,
     /// Whether this process signed the batch. It may hold the only copy, without which the lane ends.
     pub is_own: bool,
+    /// The peers to which the held batch has been announced as to a proposer.
+    pub informed_peers: ValidatorSet,
+    /// When it was last among the repetitions that a budget allowed.
+    pub repeated_at: Duration,
     /// The peer whose announcement created the slot, until the batch arrives.
     announcer: Option<ValidatorIndex>,
 }
@@ -341,6 +345,7 @@ impl Lane {
             let id = BatchId { owner, ..previous_id };
             (slot.holders, slot.verifiers) =
                 (by_key.map_set(slot.holders), by_key.map_set(slot.verifiers));
+            slot.informed_peers = by_key.map_set(slot.informed_peers);
             slot.announcer = slot.announcer.and_then(|announcer| by_key.map_index(announcer));
             let is_unverified = match slot.validity {
                 Validity::Verifying => id != previous_id,

@@ -39,6 +39,8 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     started_at: Duration,
     refreshed_at: Duration,
+    /// The lag from which a peer is unhealthy: the stall timeout plus a quorum's excess round trip (B7).
+    max_lag: Duration,
     /// Connected, and heard within the silence timeout. Includes this validator.
     alive: ValidatorSet,
     /// Alive, voting, and not behind, lagging or faulty. Includes this validator.
@@ -83,6 +85,7 @@ impl Peers {
             peers,
             started_at: now,
             refreshed_at: now,
+            max_lag: config.parameters.stall_timeout,
             alive: only_self,
             healthy: only_self,
             retiring: ValidatorSet::default(),
@@ -152,7 +155,8 @@ impl Peers {
     /// Recomputes who is alive. It runs at the start of each poll. A reported height is up to one
     /// round trip old, so `excess_round_trip` of a peer's lag does not count against its health.
     pub fn refresh_liveness(&mut self, excess_round_trip: Duration, now: Duration) {
-        self.refreshed_at = now;
+        (self.refreshed_at, self.max_lag) =
+            (now, self.parameters.stall_timeout + excess_round_trip);
         self.alive = ValidatorSet::from_iter([self.own_index]);
         self.healthy = self.alive;
         for (index, peer) in (0..).map(ValidatorIndex).zip(&self.peers) {
@@ -164,10 +168,7 @@ impl Peers {
                 continue;
             }
             self.alive.insert(index);
-            if peer.is_voting(now)
-                && !self.is_behind(index)
-                && peer.lag < self.parameters.stall_timeout + excess_round_trip
-            {
+            if peer.is_voting(now) && !self.is_behind(index) && !self.is_lagging(index) {
                 self.healthy.insert(index);
             }
         }
@@ -223,17 +224,23 @@ impl Peers {
         self.get_stage(validator) == SyncStage::Downloading
     }
 
+    /// Returns whether the lag of `peer` makes it unhealthy. On a slow link it may not know that itself.
+    pub fn is_lagging(&self, peer: ValidatorIndex) -> bool {
+        self.get_lag(peer) >= self.max_lag
+    }
+
     /// Returns [`Heartbeat::is_download_only`] of `peer`.
     pub fn is_download_only(&self, peer: ValidatorIndex) -> bool {
         self.get_heartbeat(peer).is_some_and(Heartbeat::is_download_only)
     }
 
-    /// A1: returns whether `peer` has been silent, or behind without advancing, for the stall timeout.
+    /// A1: returns whether `peer` has been silent for the stall timeout, or behind without advancing
+    /// for `max_lag`.
     pub fn is_stalled(&self, peer: ValidatorIndex) -> bool {
         let Peer { lag, advanced_at, .. } = self.peers[peer.as_usize()];
         let get_age = |time| self.refreshed_at.saturating_sub(time);
-        lag.min(get_age(advanced_at)).max(get_age(self.get_silence_start(peer)))
-            > self.parameters.stall_timeout
+        lag.min(get_age(advanced_at)) > self.max_lag
+            || get_age(self.get_silence_start(peer)) > self.parameters.stall_timeout
     }
 
     pub fn get_round_trip(&self, peer: ValidatorIndex) -> Duration {

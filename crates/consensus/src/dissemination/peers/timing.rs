@@ -11,9 +11,9 @@ use crate::Config;
 use crate::dissemination::flow::BacklogMeter;
 use crate::policy::{
     CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
-    NORMAL_QUEUEING_DELAY, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
-    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
-    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
+    NORMAL_QUEUEING_DELAY, NORMAL_ROUND_TRIP, NORMAL_SYNC_DURATION, PACING_GAIN,
+    SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN,
+    SYNCS_PER_COMMIT, TARGET_BACKLOG, UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
 
 pub(crate) struct Timing {
@@ -110,7 +110,8 @@ impl Timing {
             [
                 sync_duration.saturating_sub(NORMAL_SYNC_DURATION),
                 build_duration.saturating_sub(TARGET_BACKLOG),
-                get_excess(peer, CURRENT_ROUND_TRIP_SAMPLE_COUNT),
+                peers.get_round_trip(peer).saturating_sub(NORMAL_ROUND_TRIP)
+                    + get_excess(peer, CURRENT_ROUND_TRIP_SAMPLE_COUNT),
             ]
         };
         let max_excess = find_uncovered_excess(&Vec::from_iter(voters().map(get_excesses)), quorum);
@@ -172,7 +173,8 @@ impl Timing {
 fn find_uncovered_excess(excesses: &[[Duration; 3]], quorum: usize) -> Option<Duration> {
     let select_component =
         |index: usize| select_lowest(excesses.iter().map(|it| it[index]), quorum);
-    let covered_excess = (0..3).map(select_component).sum::<Option<Duration>>()? + STEP_MARGIN;
+    // A vote waits for the running sync and then for its own, so an excess counts twice.
+    let covered_excess = (0..3).map(select_component).sum::<Option<Duration>>()? + STEP_MARGIN / 2;
     select_lowest(excesses.iter().map(|it| it.iter().sum()), quorum)
         .filter(|&it| it > covered_excess)
 }
