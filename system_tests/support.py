@@ -135,6 +135,12 @@ class Devnet:
 
         wait_until(is_voting)
 
+    def require_vote(self, validator: int) -> None:
+        """Commits a record that needs the vote of `validator`."""
+        self.wait_until_voting(validator)
+        with self.pause_validators((validator + 2) % 4):
+            self.submit_record("LC-probe", "x")
+
     def pass_proposal(self, action: str, members: list[int]) -> None:
         """The first of `members` proposes, and the others approve."""
         commands = [f"kiravale governance --key {self.get_governance_key(it)}" for it in members]

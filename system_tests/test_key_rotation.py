@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import Devnet, wait_until
 from system_tests.test_monitoring import run_doctor
 
@@ -173,7 +172,6 @@ def test_a_replacement_and_a_rotation_each_change_the_storage_secret_and_keep_th
     assert not (path / "damage.json").exists()
 
 
-@mark_open_bug("K928")
 def test_a_joining_machine_votes_with_its_next_key(new_devnet: Devnet) -> None:
     devnet = new_devnet
     devnet.stop_devnet_validator(3)
@@ -187,5 +185,58 @@ def test_a_joining_machine_votes_with_its_next_key(new_devnet: Devnet) -> None:
     devnet.pass_proposal(f"propose rotate-validator-key member-3 {options}", [0, 1, 2])
     pattern = "rotated the validator key|no earlier key of that member"
     with devnet.start_command(pattern, "run", "--data-directory=rebuilt") as match:
-        require_promise(match[0] == "rotated the validator key", match[0])
+        assert match[0] == "rotated the validator key"
         devnet.wait_until_voting(3)
+
+
+def test_a_hidden_log_of_the_same_key_keeps_the_secret_until_the_next_vote(
+    new_devnet: Devnet,
+) -> None:
+    devnet, prefix = new_devnet, ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')
+    devnet.require_vote(3)
+    path = devnet.stop_devnet_validator(3)
+    log_path, volume_path, hidden_path = (path / name for name in ["vote-log", "volume", "hidden"])
+    shutil.copytree(log_path, hidden_path)
+    keys = devnet.run_json_command("keygen", str(path / "next-validator.key"))
+    options = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
+    devnet.pass_proposal(f"propose rotate-validator-key member-3 {options}", [0, 1, 2])
+    sets_path = devnet.get_data_directory(0) / "ledger/validator-sets.json"
+    wait_until(sets_path.exists)
+    shutil.copy(sets_path, path / "ledger")
+    log_path.rename(volume_path)
+    hidden_path.rename(log_path)
+    option = f"--data-directory={path}"
+    with devnet.pause_validators(0, 1, 2), devnet.start_command("following the", "run", option):
+        assert not (path / "next-validator.key").exists()
+    both_secrets_bytes = (path / "storage-secret").stat().st_size
+    shutil.copytree(path, devnet.working_directory / "copy")
+    log_path.rename(hidden_path)
+    volume_path.rename(log_path)
+    with devnet.run_validator(3, prefix):
+        devnet.wait_until_voting(3)
+    assert "is lost" not in (devnet.working_directory / "validator.log").read_text()
+    assert (path / "storage-secret").stat().st_size < both_secrets_bytes
+
+    # If the volume never returns, the first vote ends the replaced secret.
+    shutil.rmtree(path)
+    (devnet.working_directory / "copy").rename(path)
+    shutil.rmtree(log_path)
+    with devnet.run_validator(3):
+        devnet.require_vote(3)
+        assert (path / "storage-secret").stat().st_size < both_secrets_bytes
+
+
+def test_a_restored_replica_starts_after_the_loss_of_its_random_secret(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    devnet.wait_until_voting(0)
+    devnet.run_script(
+        f"""kiravale backup --data-directory {devnet.get_data_directory(0)} --output backup
+        key={devnet.path}/keys/auditor-0.key
+        kiravale restore --backup backup --data-directory replica --key $key
+        sed -i 's/:7200/:0/' replica/config.toml
+        kiravale replace-storage-secret --data-directory replica
+        rm replica/storage-secret"""
+    )
+    pattern = "following the ledger|belong to another key"
+    with devnet.start_command(pattern, "run", "--data-directory=replica") as match:
+        assert match[0] == "following the ledger"

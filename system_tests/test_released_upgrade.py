@@ -14,8 +14,8 @@ from typing import Any
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from system_tests.test_directory_outages import read_files
 from system_tests.test_set_changes import reserve_address
 from system_tests.upgrade_cluster import MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
 
@@ -220,12 +220,14 @@ def test_released_sdk_works_on_a_new_ledger(devnet: Devnet) -> None:
     check_released_sdk(devnet, "sdk")
 
 
-@mark_open_bug("K926")
 def test_the_released_binary_refuses_to_write_a_ledger_of_protocol_5(
     released_executable: Path, new_devnet: Devnet
 ) -> None:
     new_devnet.wait_until_voting(3)
     path = new_devnet.stop_devnet_validator(3)
-    command = [str(released_executable), "replace-storage-secret", f"--data-directory={path}"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-    require_promise(result.returncode != 0, result.stdout)
+    expected_files = read_files(path)
+    for name in ["replace-storage-secret", "run"]:
+        command = [str(released_executable), name, f"--data-directory={path}"]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert result.returncode != 0 and "format version 5" in result.stderr, result
+        assert read_files(path) == expected_files

@@ -159,7 +159,7 @@ def test_links_follow_the_activated_protocol_and_not_their_path(cluster: Cluster
         ["audit", "verify", "backup"],
         ["get", "--position=0", "--from=backup"],
     ]:
-        assert "inputs_digest" in cluster.run_failing_command(*arguments)
+        assert "has blocks of protocol" in cluster.run_failing_command(*arguments)
     cluster.restore_lost_disk(0, staged_path)
     cluster.stop_validator(1)
     output = cluster.run_command(

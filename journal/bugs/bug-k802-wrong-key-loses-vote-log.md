@@ -14,8 +14,7 @@ the secret only by its own key or that member's next one.
 
 **Not done.** Reading `storage-secret.damaged`. After a later start of 0.4.0 the log has another secret, which that file would lose again.
 
-**Cost.** A start whose ledger is missing or has another key reads the vote log once more. A replica with a damaged `storage-secret`, and a
-directory whose `ledger/` and `vote-log/` are both another validator's, need the manual step that the error names.
+**Cost.** A start whose ledger is missing or has another key reads the vote log once more. A directory whose `ledger/` and `vote-log/` are both another validator's needs the manual step that the error names.
 
 **Tests.** `refused_starts.rs` in `crates/node/tests/cluster`, `start_with_the_retired_key_keeps_the_secret_file` and
 `key_file_that_is_overwritten_in_a_running_process_does_not_wrap_the_secret`.
@@ -28,8 +27,9 @@ the secret by a retired key. Another key is now accepted only as the successor o
 - Another validator's key passed beside a vote log of 0.1.0, and replaced it. The log's signer now decides. So a directory that holds another validator's
   log of 0.1.0 is refused too, until that log is moved away (`released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes`).
 - Without a vote log, any key rebuilt the indexes. A key outside the set is now refused if the ledger names another
-  (`start_with_a_wrong_key_and_no_vote_log_changes_no_file`). Another validator's key still passes there, and rebuilds them: the files equal those of an owner that
-  has lost its log and its secret, which must rejoin.
+  (`start_with_a_wrong_key_and_no_vote_log_changes_no_file`). Another validator's key left the same files as an owner that has lost its log and its secret, so `init`, `restore` and each start
+  now write `owner-public-key`, and another member's key is refused too. A directory of an earlier release gets that file at its first start.
+  It also lets a replica start after the loss of its random secret, which was refused (`test_a_restored_replica_starts_after_the_loss_of_its_random_secret`).
 - Any key in `validator.key` counted as retired if `next-validator.key` held the current one. Swapped files thus deleted the new key, and an editor's key got its own vote log
   authenticated. The retired key must now be an earlier key of the same member (`start_with_swapped_key_files_changes_no_file`).
-  A candidate that is admitted with another key than that of its `init` must provide it as `validator.key`.
+  That caused [K928](bug-k928-second-key-of-a-joining-machine.md).

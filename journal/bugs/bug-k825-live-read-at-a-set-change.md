@@ -1,4 +1,4 @@
-# K825: a live `backup` fails at a set change (open)
+# K825: a live `backup` fails at a set change
 
 **Found by.** A model-made test on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `load_complete_committee` reads `validator-sets.json` before the manifest, and nothing reads it again.
 
-**Fix.** None was tried yet.
+**Fix.** Both readers take the heads first, and the sets afterwards. A writer stores a change before the first head of its set, so no retry is needed.
 
-**Test.** `test_a_live_verification_survives_a_set_change` in `system_tests/test_operator_bugs.py` is the expected failure.
+**Test.** `test_a_live_verification_survives_a_set_change` in `system_tests/test_operator_bugs.py`, the former expected failure. It pauses the command after it has opened either file.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# K827: `doctor` misses a key on tmpfs (open)
+# K827: `doctor` misses a key on tmpfs
 
 **Found by.** A model-made test on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `check_sync_latency` tests only the state directories.
 
-**Fix.** None was tried yet.
+**Fix.** It also tests the targets of both key files.
 
-**Test.** `test_doctor_finds_a_key_on_tmpfs` in `system_tests/test_operator_bugs.py` is the expected failure.
+**Test.** `test_doctor_finds_a_key_on_tmpfs` in `system_tests/test_operator_bugs.py`, the former expected failure.
+
+**Cost.** None.

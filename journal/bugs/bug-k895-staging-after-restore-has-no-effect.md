@@ -5,13 +5,13 @@ installed binary then failed with `this version cannot apply certified block 12`
 
 **Cause.** A start reads `staged-binary` only after it has opened the ledger, which fails on those blocks.
 
-**Fix.** Release 0.4.0 cannot change, but it runs `upgrade prepare` of the new binary. That now activates its binary if the last certified block has its protocol.
+**Fix.** Release 0.4.0 cannot change, but it runs `upgrade prepare` of the new binary. That now activates its binary if [the format file](bug-k926-release-0-4-writes-protocol-5.md) has its protocol.
 `replace-storage-secret` had the same failure, after it had replaced the secret. It and `reconstruct-log` now execute the activated binary, as `backup` does.
 Those commands of 0.4.0 do not, so the manual says to run the new binary's.
 
 **Rejected.** Writing the link in `restore`. It would miss a copied snapshot, and leave a link after every restore.
 
-**Cost.** Staging reads the headers of the blocks after the last but one certificate.
+**Cost.** None.
 
-**Tests.** `protocol_of_the_head_is_read_without_opening_the_ledger`, `test_links_follow_the_activated_protocol_and_not_their_path`, and with the real binary
+**Tests.** `format_file_states_the_protocol_of_the_blocks`, `test_links_follow_the_activated_protocol_and_not_their_path`, and with the real binary
 of 0.4.0 `test_release_0_4_0_activates_this_one_and_then_the_next`.

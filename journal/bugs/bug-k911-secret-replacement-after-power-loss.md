@@ -12,4 +12,6 @@
 
 **Cost.** One more recovery from the checkpoint.
 
-**Not done.** A start that completes a key rotation right after a power loss also opens the ledger with a new secret. No test has shown a false record there.
+**The root cause** was that every change of the secret of a closed ledger discarded the manifest's durable length. So a start that completed a rotation after a power loss recorded false damage too,
+and a second `replace-storage-secret` succeeded on a ledger that lacked a segment. The manifest now gets the new secret with the vote log, as it does in a running rotation.
+See `rotation_after_a_power_loss_causes_no_damage_record` and `replacement_reports_and_stores_the_damage_of_a_ledger`.

@@ -1,4 +1,4 @@
-# K913: `doctor` passes a directory whose start fails (open)
+# K913: `doctor` passes a directory whose start fails
 
 **Found by.** A model-made test on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** It does not share the checks of the start.
 
-**Fix.** None was tried yet.
+**Fix.** It runs `check_stored_files`, as a start does, checks the key and the ledger id, and binds the metrics address of a stopped validator. It also warns of a stopped replica or follower, which it omitted.
 
-**Test.** `test_doctor_finds_a_validator_that_is_configured_as_a_replica` in `system_tests/test_operator_bugs.py` is the expected failure.
+**Test.** `test_doctor_finds_a_validator_that_is_configured_as_a_replica` in `system_tests/test_operator_bugs.py`, the former expected failure. See also `test_doctor_finds_the_other_reasons_for_a_refused_start` and `test_doctor_warns_of_a_stopped_replica`.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# K914: an interrupted `restore` leaves its partial copy (open)
+# K914: an interrupted `restore` leaves its partial copy
 
 **Found by.** A model-made test on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only the next `restore` calls `remove_staged_files`.
 
-**Fix.** None was tried yet.
+**Fix.** A start calls it too, once its checks have passed.
 
-**Test.** `test_a_start_removes_the_copy_of_an_interrupted_restore` in `system_tests/test_operator_bugs.py` is the expected failure.
+**Test.** `test_a_start_removes_the_copy_of_an_interrupted_restore` in `system_tests/test_operator_bugs.py`, the former expected failure.
+
+**Cost.** That start waits for the deletion.

@@ -1,12 +1,14 @@
-# K928 (open): a joining machine does not vote with another key than that of `init --join`
+# K928: a joining machine did not vote with another key than that of `init --join`
 
-**Found by.** A model-made test on real processes. It is a regression of the fix of [K802](bug-k802-wrong-key-loses-vote-log.md), which stays because that bug lost a key or trusted forged files.
+**Found by.** A model-made test on real processes. It was a regression of the fix of [K802](bug-k802-wrong-key-loses-vote-log.md).
 
-**Symptom.** The approved key is in `next-validator.key`, and `validator.key` holds one that no set has had. The process keeps following, and warns twice a second. After
-the move that the warning advises, the start is refused with "belong to another key".
+**Symptom.** The approved key is in `next-validator.key`, and `validator.key` holds one that no set has had. The process kept following, and warned twice a second.
 
-**Cause.** `check_retired_key` refuses every `validator.key` that is no earlier key of the member.
+**Cause.** `check_retired_key` refused every `validator.key` that was no earlier key of the member. That stops swapped key files, and an editor's key with a forged vote log.
 
-**Fix.** None was attempted. The rotation could accept that key without trusting its MACs.
+**Fix.** A key that no set has had is replaced if the files are its own: `owner-public-key` or the ledger's key id names it. Swapped files fail that test. Its secret is never kept, and authenticates only an empty
+vote log, since that key has never voted. An editor thus gains what `init` with the same key does, which D3 detects.
 
-**Test.** The expected failure `test_a_joining_machine_votes_with_its_next_key`.
+**Tests.** `test_a_joining_machine_votes_with_its_next_key`, the former expected failure, and `key_that_no_set_has_had_authenticates_only_an_empty_log`.
+
+**Cost.** None.

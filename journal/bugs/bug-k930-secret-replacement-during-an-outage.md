@@ -6,7 +6,7 @@
 
 **Cause.** It checked only that a log file exists, and discarded the result of the conversion.
 
-**Fix.** It uses the rule of a rotation, `may_be_substitute`, before it starts. If the conversion is incomplete, it keeps the old secret and fails.
+**Fix.** It uses the rule of a rotation, [`is_current_log`](bug-k929-hidden-substitute-completes-rotation.md), before it starts. If the conversion is incomplete, it keeps the old secret and fails.
 
 The first attempt started beside a log of another secret, and its second run then dropped the kept secret. Such a log is now refused too.
 

@@ -1,11 +1,14 @@
-# K932: the check recorded a directory outage as damage
+# K932: a check recorded a directory outage as damage
 
 **Found by.** CI: `test_commits_resume_after_an_outage_and_its_substitute_is_unchanged` failed once, with a `damage.json` for intact blocks.
 
-**Cause.** The check reads segments by path. It read the empty substitute, and recorded "block is truncated" before its next write noticed the outage.
+**Cause.** Writes were relative to the pinned directories ([L4](bug-l4-write-goes-to-substitute-directory.md)), but reads went by path. A check read the empty substitute, and recorded "block is truncated".
 
-**Fix.** `begin_repair` records a finding only if the ledger's directories are still the pinned ones after the read.
+**A failed attempt.** `begin_repair` recorded a finding only if the directories were still the pinned ones. Other callers had no such condition, a directory that returned before it passed, and the validator still reported itself and fetched the range.
 
-**Test.** Only that system test, which does not force the order.
+**Fix.** Reads of segments, tables, runs, certificates, the manifest and the vote log's records are relative to the pinned directories, so a check sees no substitute. Listings and file metadata still go by path,
+so `DamageLog` itself also ignores every finding during an outage. Nothing can be repaired then, and real damage is found again.
 
-**Still open, by reading.** The other callers of `DamageLog` have no such condition, and a directory that returns between the read and the condition passes it.
+**Tests.** `outage_that_begins_at_any_step_of_a_check_is_no_finding` replaces each directory after each read of a scrub. It failed while only the reads from the device were pinned. See also `damage_log_ignores_findings_only_during_an_outage`.
+
+**Cost.** A comparison of at most three paths per read of a segment. Unmeasured.

@@ -30,7 +30,9 @@ pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
 pub use operator::upgrade::{
     execute_activated_binary, prepare_upgrade, stage_binary, withdraw_binary,
 };
-pub use storage::data_directory::{DataDirectory, KeyPlacement, init_data_directory};
+pub use storage::data_directory::{
+    DataDirectory, KeyPlacement, init_data_directory, init_data_directory_in_set,
+};
 pub use storage::directory_lock::DirectoryLock;
 pub use storage::next_binary::NextBinary;
 pub use storage::secret_replacement::replace_storage_secret;

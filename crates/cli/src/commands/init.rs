@@ -4,8 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use kiravale_ledger::{Disk, store_committee};
-use kiravale_node::{DataDirectory, KeyPlacement, NodeConfig, init_data_directory};
+use kiravale_node::{KeyPlacement, NodeConfig, init_data_directory_in_set};
 use kiravale_types::SecretKey;
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::text_file::parse_text_file;
@@ -80,12 +79,7 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
         "public key {public_key} is not the key of a validator; a new member needs --join"
     );
     let placement = arguments.key_directory.place_key(&key, &arguments.data_directory);
-    init_data_directory(&arguments.data_directory, genesis, placement, &config)?;
-    if committee.get_number() > 0 {
-        let _directory = DataDirectory::open(&arguments.data_directory)?;
-        let ledger_path = arguments.data_directory.join(DataDirectory::LEDGER_DIRECTORY);
-        store_committee(&Disk::default(), &ledger_path, committee)?;
-    }
+    init_data_directory_in_set(&arguments.data_directory, genesis, committee, placement, &config)?;
     print_line(format_args!(
         "Initialized a {} of ledger {}\nStart it with: kiravale run --data-directory {}",
         if config.is_replica { "replica" } else { "validator" },

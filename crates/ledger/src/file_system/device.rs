@@ -22,7 +22,16 @@ const READ_ATTEMPT_COUNT: u32 = 3;
 /// Returns the bytes at `offsets` of the file that `path` names now, up to the first that is missing.
 /// The kernel first writes modified pages back, so an edit through a shared mapping is included.
 pub fn read_from_device(path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
-    let file = match open_regular_file(path, File::options().read(true)) {
+    read_file_from_device(open_regular_file(path, File::options().read(true)), path, offsets)
+}
+
+/// Like [`read_from_device`], given the result of opening `path` for this read alone.
+pub(super) fn read_file_from_device(
+    file: io::Result<File>,
+    path: &Path,
+    offsets: Range<u64>,
+) -> io::Result<Bytes> {
+    let file = match file {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
         file => file?,
     };

@@ -13,8 +13,8 @@ use parking_lot::RwLock;
 use rustix::fs::OFlags;
 
 use super::device::{
-    BLOCK_BYTES, change_blocks, check_file_readable, has_content, read_available, read_from_device,
-    write_all,
+    BLOCK_BYTES, change_blocks, check_file_readable, has_content, read_available,
+    read_file_from_device, read_from_device, write_all,
 };
 #[cfg(feature = "fault-injection")]
 use super::faults::{DiskFaults, SyncMarker};
@@ -100,6 +100,22 @@ impl Disk {
     /// Opens an existing file for positional reads.
     pub(crate) fn open_read_only(&self, path: &Path) -> io::Result<DiskFile> {
         self.open_with(path, OFlags::RDONLY, 0)
+    }
+
+    /// Like [`super::open_regular_file`] for reading, in the pinned directory.
+    pub(crate) fn open_for_reading(&self, path: &Path) -> io::Result<File> {
+        self.resolve_entry(path)?.open_file(OFlags::RDONLY, 0)
+    }
+
+    /// Like [`read_from_device`], in the pinned directory. A check that read a substitute of that directory
+    /// would take an outage for damage.
+    pub fn read_from_device(&self, path: &Path, offsets: Range<u64>) -> io::Result<Bytes> {
+        read_file_from_device(self.open_for_reading(path), path, offsets)
+    }
+
+    /// Like [`has_content`], in the pinned directory.
+    pub fn has_content(&self, path: &Path, content: &[u8]) -> io::Result<bool> {
+        Ok(self.read_from_device(path, 0..content.len() as u64 + 1)? == content)
     }
 
     /// Opens or creates a file whose appends start at `offset`. The bytes after that stay, up to a
@@ -338,6 +354,10 @@ impl FileSystem for Disk {
 }
 
 impl DiskFile {
+    pub(crate) fn get_disk(&self) -> &Disk {
+        &self.disk
+    }
+
     /// Replaces the descriptor of a random-access file with one of the file that `path` names now.
     pub(crate) fn reopen_path(&mut self, path: &Path) -> io::Result<()> {
         self.file = self.disk.open_random_access(path)?.file;

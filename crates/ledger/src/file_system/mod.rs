@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use device::read_from_device;
-pub(crate) use device::{BLOCK_BYTES, check_file_readable, has_content, read_available};
+pub(crate) use device::{BLOCK_BYTES, check_file_readable, read_available};
 pub use disk::{Disk, DiskFile};
 pub(crate) use disk::{disable_read_ahead, ignore_not_found};
 #[cfg(feature = "fault-injection")]

@@ -125,6 +125,7 @@ impl Appender {
                 first.height
             )));
         }
+        shared.raise_format_protocol(chain_state)?;
         let prefixes: Vec<_> = blocks.iter().map(|block| encode_prefix(block)).collect();
         let parts = blocks.iter().zip(&prefixes).flat_map(|(block, prefix)| {
             let entries = block.entries.iter().map(|entry| &entry.as_bytes()[..]);

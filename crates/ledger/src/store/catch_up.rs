@@ -94,7 +94,7 @@ pub enum ImportError {
 }
 
 /// Reads blocks without their entries.
-pub(super) struct PrefixReader<'a> {
+struct PrefixReader<'a> {
     segments: &'a Segments,
     pub offset: u64,
     /// Some bytes from `offset`.

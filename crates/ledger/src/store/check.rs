@@ -377,8 +377,7 @@ impl<Handler: CheckHandler> LedgerChecker<Handler> {
     /// Records `damage`, and extends its offsets if it continues the last repair.
     fn begin_repair(&self, damage: &mut Damage) {
         self.shared.integrity.request_full_check();
-        // A read by path may have found the substitute of a directory, which is an outage.
-        if !damage.is_placeholder && self.shared.options.disk.check_directories().is_ok() {
+        if !damage.is_placeholder {
             self.shared.options.damage_log.record_positions(&damage.positions);
         }
         let (Range { start, end }, last) = (damage.offsets.clone(), &self.last_repair);

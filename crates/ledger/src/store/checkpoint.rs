@@ -177,6 +177,10 @@ impl Catalog {
         }
     }
 
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
     /// Makes closing the ledger wait for `thread`.
     pub fn add_thread(&mut self, thread: JoinHandle<()>) {
         self.merge_threads.push(thread);

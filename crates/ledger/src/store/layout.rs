@@ -1,17 +1,19 @@
 //! The names of the files in a ledger directory, and the file that identifies their format.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use kiravale_types::encoding::encode;
+use kiravale_types::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
 use kiravale_types::{Committee, Digest, ValidatorSetHistory};
 use rustix::io::Errno;
 
 use super::certificates::read_newest_heads;
 use super::manifest::{EARLIER_FILES, Manifest};
 use crate::checksum::{append_checksum, verify_checksum};
-use crate::file_system::{has_content, read_from_device};
+use crate::file_system::read_from_device;
 use crate::{DirectoryKind, Disk, FileSystem, LedgerOptions, MAC_BYTES, StorageKey};
 
 /// The subdirectory of a ledger that holds its blocks.
@@ -50,11 +52,21 @@ const MAGIC: [u8; 7] = *b"KVCHAIN";
 /// A validator opens its ledger before its vote log. A new kind of vote log record therefore raises
 /// this version too, so that an earlier release refuses to start instead of declaring the log lost.
 const VERSION: u8 = 4;
+/// Like [`VERSION`], with the highest protocol of the blocks in the format file. A release that lacks a
+/// protocol takes its blocks for damage, so it must refuse the ledger. Only such a ledger has this version.
+const PROTOCOL_FORMAT_VERSION: u8 = 5;
 const MIN_INDEX_VERSION: u8 = 3;
+
+/// The fields of the format file that need no key.
+struct Format {
+    ledger_id: Digest,
+    segment_bytes: NonZeroU64,
+    protocol: u16,
+}
 
 /// Fails if `directory` holds another ledger, or has a later version.
 pub fn check_ledger_id(directory: &Path, committee: &Committee) -> io::Result<()> {
-    let Some((ledger_id, _)) = read_format(directory)? else { return Ok(()) };
+    let Some(Format { ledger_id, .. }) = read_format(directory)? else { return Ok(()) };
     let (path, expected) = (directory.display(), committee.get_ledger_id());
     // Only certificates prove which ledger the directory holds.
     if ledger_id == *expected
@@ -74,22 +86,43 @@ pub fn check_ledger_id(directory: &Path, committee: &Committee) -> io::Result<()
 
 /// Returns the segment length of an existing ledger, or `None` if its format file is missing or damaged.
 pub fn read_segment_bytes(directory: &Path) -> io::Result<Option<u64>> {
-    Ok(read_format(directory)?.map(|(_, segment_bytes)| segment_bytes.get()))
+    Ok(read_format(directory)?.map(|format| format.segment_bytes.get()))
 }
 
-/// Fails if this release cannot open the format of the ledger in `directory`.
-pub fn check_format(directory: &Path) -> io::Result<()> {
-    read_format(directory).map(drop)
+/// Returns the ledger id in the format file, unless that is missing or damaged.
+pub fn read_ledger_id(directory: &Path) -> io::Result<Option<Digest>> {
+    Ok(read_format(directory)?.map(|format| format.ledger_id))
 }
 
-fn read_format(directory: &Path) -> io::Result<Option<(Digest, std::num::NonZeroU64)>> {
+/// Returns the highest protocol whose blocks the ledger in `directory` may have, as its format file states.
+/// It fails if this release cannot open that ledger.
+pub fn read_protocol(directory: &Path) -> io::Result<u16> {
+    Ok(read_format(directory)?.map_or(INITIAL_PROTOCOL, |format| format.protocol))
+}
+
+fn read_format(directory: &Path) -> io::Result<Option<Format>> {
     let Some(content) = read_checked_file(&directory.join(FORMAT_FILE))? else { return Ok(None) };
     let Some([version, fields @ ..]) = content.strip_prefix(&MAGIC) else { return Ok(None) };
-    if !(1..=VERSION).contains(version) {
-        let message = format!("ledger has format version {version}, expected 1 to {VERSION}");
-        return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    let refuse = |message| Err(io::Error::new(io::ErrorKind::Unsupported, message));
+    if !(1..=PROTOCOL_FORMAT_VERSION).contains(version) {
+        return refuse(format!(
+            "ledger has format version {version}, expected 1 to {PROTOCOL_FORMAT_VERSION}"
+        ));
     }
-    Ok(BorshDeserialize::deserialize(&mut &fields[..]).ok())
+    let fields = &mut &fields[..];
+    let Ok((ledger_id, segment_bytes)) = BorshDeserialize::deserialize(fields) else {
+        return Ok(None);
+    };
+    let protocol = match *version {
+        PROTOCOL_FORMAT_VERSION => u16::deserialize(fields).ok(),
+        _ => Some(INITIAL_PROTOCOL),
+    };
+    if let Some(protocol) = protocol.filter(|&it| it > PROTOCOL_VERSION) {
+        return refuse(format!(
+            "ledger has blocks of protocol {protocol}, expected at most {PROTOCOL_VERSION}"
+        ));
+    }
+    Ok(protocol.map(|protocol| Format { ledger_id, segment_bytes, protocol }))
 }
 
 /// Returns the version in the format file, unless that is missing or damaged.
@@ -108,9 +141,13 @@ pub fn restore_format(
     directory: &Path,
     committee: &Committee,
     LedgerOptions { key, disk, segment_bytes, .. }: &LedgerOptions,
+    protocol: u16,
 ) -> io::Result<Option<PathBuf>> {
-    let mut content =
-        encode(&(MAGIC, VERSION, committee.get_ledger_id(), segment_bytes, compute_key_id(key)));
+    let (fields, key_id) = ((committee.get_ledger_id(), segment_bytes), compute_key_id(key));
+    let mut content = match protocol {
+        ..=INITIAL_PROTOCOL => encode(&(MAGIC, VERSION, fields, key_id)),
+        _ => encode(&(MAGIC, PROTOCOL_FORMAT_VERSION, fields, protocol, key_id)),
+    };
     append_checksum(&mut content, 0, 0);
     restore_file(disk, directory.join(FORMAT_FILE), &content)
 }
@@ -127,12 +164,16 @@ pub fn has_outdated_indexes(directory: &Path, key: &StorageKey) -> io::Result<bo
 
 /// Returns whether this release has last opened the ledger in `directory` with `key`.
 pub fn is_ledger_of_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
-    Ok(read_version(directory)? == Some(VERSION) && !has_outdated_indexes(directory, key)?)
+    Ok(has_manifest_version(directory)? && !has_outdated_indexes(directory, key)?)
 }
 
 /// Returns whether this release has last opened the ledger in `directory` with another key than `key`.
 pub fn is_ledger_of_other_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
-    Ok(read_version(directory)? == Some(VERSION) && has_outdated_indexes(directory, key)?)
+    Ok(has_manifest_version(directory)? && has_outdated_indexes(directory, key)?)
+}
+
+fn has_manifest_version(directory: &Path) -> io::Result<bool> {
+    Ok(matches!(read_version(directory)?, Some(VERSION | PROTOCOL_FORMAT_VERSION)))
 }
 
 fn compute_key_id(key: &StorageKey) -> [u8; MAC_BYTES] {
@@ -191,7 +232,7 @@ pub fn remove_obsolete_files(disk: &Disk, directory: &Path) -> io::Result<()> {
 
 /// Atomically and durably replaces the file and returns `path`, unless the device holds `content`.
 pub fn restore_file(disk: &Disk, path: PathBuf, content: &[u8]) -> io::Result<Option<PathBuf>> {
-    if has_content(&path, content)? {
+    if disk.has_content(&path, content)? {
         return Ok(None);
     }
     disk.replace_file(&path, content).map(|()| Some(path))

@@ -88,6 +88,10 @@ impl Ledger {
         self.stage_blocks(blocks)?;
         let staged = self.staged.take().expect("blocks have just been staged");
         let Some(file) = &staged.file else { return Ok(staged.blocks) };
+        let shared = &self.shared;
+        shared
+            .raise_format_protocol(&staged.chain_state)
+            .inspect_err(|it| shared.record_failure(it))?;
         self.store_staged_file(file, staged.offsets, head.clone())?;
         Err(self.shared.record_reopening(REOPENING_REASON).into())
     }

@@ -16,11 +16,13 @@ mod certificates;
 mod check;
 mod checkpoint;
 mod copy;
+mod derived_state;
 mod discarded;
 #[cfg(feature = "fault-injection")]
 mod editor;
 mod failure;
 mod fingerprints;
+mod format_file;
 mod growth;
 mod index;
 mod integrity;
@@ -29,6 +31,7 @@ mod layout;
 mod ledger;
 mod long_commit;
 mod manifest;
+mod opening_gate;
 mod reader;
 mod record_file;
 mod recovery;
@@ -56,11 +59,13 @@ pub use editor::{EditKind, HistoryEdit, edit_history};
 pub use failure::PlannedReopening;
 pub use growth::DailyGrowth;
 pub use layout::{
-    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, check_format, has_first_format,
-    is_ledger_of_key, is_ledger_of_other_key,
+    DISCARDED_DIRECTORY, INDEX_DIRECTORY, SEGMENT_DIRECTORY, check_ledger_id, has_first_format,
+    is_ledger_of_key, is_ledger_of_other_key, read_ledger_id, read_protocol,
 };
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
+pub use manifest::replace_manifest_key;
+pub use opening_gate::OpeningGate;
 pub use reader::{EntryRange, LedgerReader};
 pub use scan::ScanError;
 pub use scanner::{LedgerScanner, TornWrites};
@@ -84,6 +89,11 @@ pub struct LedgerOptions {
     /// unsynced bytes, so an interruption loses nothing and `discarded/` does not keep them. It has no
     /// catch-up, so missing synced bytes fail every scan until they are copied again.
     pub is_copy: bool,
+    /// Whether that copy holds all that its last complete run has copied. An earlier format does not state
+    /// that, so its conversion does.
+    pub is_complete_copy: bool,
+    /// Lets another thread cancel the opening.
+    pub opening_gate: OpeningGate,
     /// The length of a full segment file. It must not change for an existing ledger.
     pub segment_bytes: u64,
     /// The block bytes between two stored certificates.
@@ -108,6 +118,8 @@ impl Default for LedgerOptions {
             disk: Disk::default(),
             damage_log: DamageLog::default(),
             is_copy: false,
+            is_complete_copy: false,
+            opening_gate: OpeningGate::default(),
             segment_bytes: Self::SEGMENT_BYTES,
             certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,
             checkpoint_interval_bytes: 64 << 20,

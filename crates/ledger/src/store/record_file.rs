@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use super::fingerprints::Fingerprint;
 use super::layout::new_damage_error;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
-use crate::file_system::{WRITE_BACK_BYTES, read_from_device};
+use crate::file_system::WRITE_BACK_BYTES;
 use crate::{AppendFile, Disk, DiskFile, MAC_BYTES, StorageKey};
 
 const CHECK_READ_BYTES: usize = 1 << 20;
@@ -46,10 +46,6 @@ impl RecordFile {
     /// Opens or creates a file for reading and writing.
     pub fn open(disk: &Disk, path: &Path, content_bytes: usize) -> io::Result<Self> {
         Ok(Self::new(disk.open_random_access(path)?, path, content_bytes))
-    }
-
-    pub fn open_read_only(path: &Path, content_bytes: usize) -> io::Result<Self> {
-        Ok(Self::new(Disk::default().open_read_only(path)?, path, content_bytes))
     }
 
     pub fn get_path(&self) -> &Path {
@@ -109,7 +105,8 @@ impl RecordFile {
 
     /// Returns the bytes of the records at `indexes` as a restart would read them, maybe too few.
     pub fn read_from_device(&self, indexes: Range<u64>) -> io::Result<Bytes> {
-        read_from_device(&self.path, self.get_offsets(&indexes))
+        let disk = self.file.read().get_disk().clone();
+        disk.read_from_device(&self.path, self.get_offsets(&indexes))
     }
 
     /// Returns the content of `record`, which is at `index`, if its checksum or MAC is valid.

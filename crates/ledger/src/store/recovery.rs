@@ -14,6 +14,7 @@ use super::appender::MAX_MEMTABLE_INTERVALS;
 use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
 use super::fingerprints::SegmentFingerprints;
+use super::format_file::FormatFields;
 use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables, compute_entry_keys};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
@@ -41,6 +42,8 @@ struct Recovery<'a> {
     /// That of the last writer. Except in a copy, its statement claims only what is authentic.
     manifest: Manifest,
     verifications: verification::Content,
+    /// That of the format file.
+    protocol: u16,
 }
 
 pub fn recover_ledger(
@@ -54,7 +57,8 @@ pub fn recover_ledger(
     let segment_names = options.disk.list_files(&directory.join(SEGMENT_DIRECTORY))?;
     let has_segments = segment_names.iter().any(|name| name.ends_with(".segment"));
     let is_outdated = layout::has_outdated_indexes(directory, &options.key)?;
-    let is_converted = is_outdated || has_earlier_format(directory)?;
+    let has_earlier_format = has_earlier_format(directory)?;
+    let is_converted = is_outdated || has_earlier_format;
     // The manifest of a copy is only a hint, so it needs no secret: each reader verifies all blocks.
     let key = if options.is_copy { &StorageKey::PUBLIC } else { &options.key };
     let mut manifest = Manifest::read_file(directory, &committee, Some(key))?;
@@ -65,6 +69,10 @@ pub fn recover_ledger(
     if is_outdated {
         tracing::info!("rebuilding the indexes, which have an older format or another key");
         manifest.remove_table_tails();
+    }
+    if has_earlier_format && options.is_complete_copy {
+        let last = find_last_head(directory, &manifest, &committee, Height(u64::MAX))?;
+        manifest.confirm_end(last.get_end_offset());
     }
     let mut restored_paths = Vec::new();
     if is_converted {
@@ -77,8 +85,9 @@ pub fn recover_ledger(
         options.disk.remove_file(&directory.join(CHECKPOINT_FILE))?;
     }
     // This completes a conversion. Until then, each start repeats it.
-    let format_path =
-        layout::restore_format(directory, &committee, &options)?.filter(|_| !is_converted);
+    let protocol = layout::read_protocol(directory)?;
+    let format_path = layout::restore_format(directory, &committee, &options, protocol)?
+        .filter(|_| !is_converted);
     format_path.iter().filter(|_| has_segments).for_each(|it| options.damage_log.record_file(it));
     layout::remove_obsolete_files(&options.disk, directory)?;
     let [segment_path, index_path] =
@@ -87,6 +96,7 @@ pub fn recover_ledger(
         options.disk.create_directory(path)?;
     }
     options.disk = options.disk.pin_directories(&[directory, &segment_path, &index_path])?;
+    options.damage_log = options.damage_log.bind_to_disk(options.disk.clone());
     restored_paths.extend(manifest.restore_tails(directory, &options)?);
     if !manifest.covers_certificate_file(directory)? {
         layout::ignore_damage(check_file_readable(&directory.join(layout::CERTIFICATE_FILE)))?;
@@ -101,7 +111,8 @@ pub fn recover_ledger(
     // Another key's manifest still shows that its certificate was synced.
     let synced_head_offset = manifest.get_synced_head().map_or(0, |stored| stored.end_offset);
     let durable_bytes = durable_length.unwrap_or(synced_head_offset.min(certified_offset));
-    let mut recovery = Recovery { directory, committee, options, manifest, verifications };
+    let mut recovery =
+        Recovery { directory, committee, options, manifest, verifications, protocol };
     // Without an authentic length, any stored byte may have been synced.
     let mut synced_offset = durable_length.unwrap_or(u64::MAX);
     let (mut height_limit, mut damaged_position, mut edit) = (Height(u64::MAX), None, None);
@@ -212,7 +223,8 @@ impl Recovery<'_> {
         }
         checkpoint.verify_key_count()?;
         let index_directory = directory.join(INDEX_DIRECTORY);
-        let segments = Segments::new(directory, options.segment_bytes);
+        let segments =
+            Segments::new(directory, options.segment_bytes).bind_to_disk(options.disk.clone());
         let tables = Tables::open(&options.disk, &index_directory)?;
         let (header, offset) = (checkpoint.chain_state.header, checkpoint.end_offset);
         tables.truncate_after(&header)?;
@@ -267,6 +279,8 @@ impl Recovery<'_> {
             options: options.clone(),
             key: RwLock::new(options.key.clone()),
             committee: RwLock::new(committee.clone()),
+            format: Mutex::new(FormatFields { key: options.key.clone(), protocol: self.protocol }),
+            format_protocol: self.protocol.into(),
             segment_writer: SegmentWriter::new(
                 segments.clone(),
                 options.disk.clone(),
@@ -368,6 +382,8 @@ fn finish_recovery(
 ) -> io::Result<Ledger> {
     ledger.appender.wait_for_checkpoint();
     let shared = &ledger.shared;
+    shared.options.opening_gate.pass_gate()?;
+    shared.raise_format_protocol(&ledger.get_chain_state())?;
     let state = shared.state.read();
     let offsets = state.active.records.start_offset..state.active.records.end_offset;
     drop(state);

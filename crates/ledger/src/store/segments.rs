@@ -1,7 +1,6 @@
 //! The block stream, cut into files of one fixed length. An offset in the stream is the same on
 //! every validator, and names its file without a directory listing.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -14,13 +13,14 @@ use parking_lot::Mutex;
 use super::discarded::DiscardedFiles;
 use super::fingerprints::Fingerprint;
 use super::layout::{SEGMENT_DIRECTORY, ignore_damage, new_damage_error};
-use crate::file_system::{disable_read_ahead, open_regular_file, read_available, read_from_device};
+use crate::file_system::{disable_read_ahead, read_available, read_from_device};
 use crate::{AppendFile, Disk, DiskFile, FileSystem};
 
 /// Reads segments. It opens them by name for each read, so it sees a replaced file (S1).
 #[derive(Debug, Clone)]
 pub struct Segments {
     pub directory: PathBuf,
+    disk: Disk,
     discarded: DiscardedFiles,
     segment_bytes: u64,
     access: Access,
@@ -46,6 +46,7 @@ impl Segments {
         let discarded = DiscardedFiles::new(ledger_directory);
         Self {
             directory,
+            disk: Disk::default(),
             discarded,
             segment_bytes,
             access: Access::Random,
@@ -53,6 +54,11 @@ impl Segments {
             device_lock: Arc::default(),
             substitute: None,
         }
+    }
+
+    /// Returns a reader of the directory that `disk` pins, which never reads a substitute of that.
+    pub fn bind_to_disk(self, disk: Disk) -> Self {
+        Self { disk, ..self }
     }
 
     /// Returns a reader for a scan at full speed. Other readers turn off the kernel's read-ahead,
@@ -242,10 +248,9 @@ impl Segments {
         let path = self.get_path(index);
         if self.access == Access::Device {
             let _guard = self.device_lock.lock();
-            return read_from_device(&path, start..start + length);
+            return self.disk.read_from_device(&path, start..start + length);
         }
-        let Some(file) = ignore_damage(open_regular_file(&path, File::options().read(true)))?
-        else {
+        let Some(file) = ignore_damage(self.disk.open_for_reading(&path))? else {
             return Ok(Bytes::new());
         };
         if self.access == Access::Random {

@@ -100,9 +100,11 @@ pub(super) fn load_complete_committee(
 ) -> io::Result<Arc<Committee>> {
     // It fails for another ledger, whose heads name unknown sets too.
     layout::check_ledger_id(directory, &known)?;
+    // A running writer stores a change before the first head of its set, so the heads are read first.
+    let manifest = Manifest::read_file(directory, &known, None)?;
+    let heads = read_newest_heads(directory, &manifest, &known)?;
     let committee = try_load_committee(directory, known)?;
-    let manifest = Manifest::read_file(directory, &committee, None)?;
-    let names_unknown_set = read_newest_heads(directory, &manifest, &committee)?
+    let names_unknown_set = heads
         .iter()
         .any(|it| matches!(it.head.verify(&committee), Err(CertificateError::ValidatorSet(_))));
     if names_unknown_set && has_later_seal(directory, &manifest, &committee)? {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use kiravale_types::encoding::decode;
@@ -18,6 +18,7 @@ use super::block_codec::{HEADER_BYTES, LENGTH_BYTES};
 use super::certificates::{Certificates, StoredHead};
 use super::checkpoint::Catalog;
 use super::failure::{UnusableLedger, copy_error};
+use super::format_file::FormatFields;
 use super::index::{
     ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
     search_stream_runs,
@@ -41,6 +42,10 @@ pub struct Shared {
     /// The newest known set. It changes before a block of that set is appended, so it verifies every
     /// certificate that was read before it.
     pub committee: RwLock<Arc<Committee>>,
+    /// Held while the format file is read or written.
+    pub format: Mutex<FormatFields>,
+    /// The protocol that the format file durably states.
+    pub format_protocol: AtomicU16,
     pub segments: Segments,
     pub segment_writer: SegmentWriter,
     pub certificates: Certificates,

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use kiravale_types::{Committee, Height};
 
-use super::catch_up::PrefixReader;
 use super::certificates::{LastHead, find_last_head};
 use super::fingerprints::Fingerprint;
 use super::layout::{self, MANIFEST_FILE, SEGMENT_DIRECTORY, ignore_damage};
@@ -113,28 +112,6 @@ impl LedgerSource {
         LedgerScanner::open_at(self.clone(), ScanStart::new_genesis(&self.committee))
     }
 
-    /// Returns whether the last certified block in `directory` has `protocol`. It reads only the blocks
-    /// after the previous certificate, and does not wait for a writer.
-    pub fn has_head_of_protocol(
-        directory: &Path,
-        committee: Arc<Committee>,
-        protocol: u16,
-    ) -> io::Result<bool> {
-        let Self { committee, segments, manifest, last, .. } =
-            Self::read_end(directory, committee, &mut { u64::MAX })?;
-        let Some(last) = last.head else { return Ok(false) };
-        let header = last.head.header;
-        let previous = find_last_head(directory, &manifest, &committee, header.height)?;
-        let mut reader = PrefixReader::new(&segments, previous.get_end_offset());
-        while reader.offset < last.end_offset {
-            let block = reader.read_block()?;
-            if block.header == header {
-                return Ok(block.inputs.compute_protocol_digest(protocol) == header.inputs_digest);
-            }
-        }
-        Ok(false)
-    }
-
     /// `stored_bytes` is the lowest length of the block stream that any call has found, so that repeated
     /// calls do not chase a busy writer.
     pub(super) fn read_end(
@@ -151,12 +128,13 @@ impl LedgerSource {
         // A writer locks only files that it has just created, so this lock never delays one.
         let is_locked = (file.as_ref())
             .is_some_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)));
-        let committee = load_complete_committee(directory, committee)?;
         let segment_bytes = layout::read_segment_bytes(directory)?;
         let segments =
             Segments::new(directory, segment_bytes.unwrap_or(LedgerOptions::SEGMENT_BYTES));
         *stored_bytes = segments.find_stored_end()?.min(*stored_bytes);
         let manifest = Manifest::read_file(directory, &committee, None)?;
+        // A set change is stored before the first head of its set, so it is read afterwards.
+        let committee = load_complete_committee(directory, committee)?;
         let last = find_last_head(directory, &manifest, &committee, Height(u64::MAX))?;
         let inode =
             file.as_ref().map(File::metadata).transpose()?.map(|it| Fingerprint::new(&it).inode);

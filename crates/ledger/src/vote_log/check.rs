@@ -11,7 +11,7 @@ use super::parity::LastGroup;
 use super::{LogDirectory, VoteLog};
 use crate::file_system::measure_content_length;
 use crate::store::ignore_damage;
-use crate::{Disk, StorageKey, read_from_device};
+use crate::{Disk, StorageKey};
 
 /// The kernel holds up appends to a file during each direct read of it.
 const READ_BYTES: u64 = 256 << 10;
@@ -83,6 +83,7 @@ impl LogChecker {
             true => self.length,
             false => ignore_damage(measure_content_length(&path))?.unwrap_or(0),
         };
-        Ok(move |offset| read_from_device(&path, offset..end.min(offset + READ_BYTES)))
+        let disk = self.directory.file_system.clone();
+        Ok(move |offset| disk.read_from_device(&path, offset..end.min(offset + READ_BYTES)))
     }
 }

@@ -325,8 +325,17 @@ impl UnauthenticatedLog {
         file_system: impl FileSystem,
         directory: &Path,
     ) -> io::Result<Result<Self, String>> {
+        Self::read_with_filter(file_system, directory, |_| true)
+    }
+
+    /// Like [`UnauthenticatedLog::read`], but it holds in memory only the records for which `is_needed` holds.
+    pub fn read_with_filter(
+        file_system: impl FileSystem,
+        directory: &Path,
+        is_needed: impl Fn(&Bytes) -> bool,
+    ) -> io::Result<Result<Self, String>> {
         let directory = LogDirectory { file_system, path: directory.to_owned() };
-        let files = directory.read_files(&StorageKey::PUBLIC, || |_: &Bytes| true)?;
+        let files = directory.read_files(&StorageKey::PUBLIC, || &is_needed)?;
         Ok(files.map(|files| Self {
             version: files.iter().map(|file| file.header.version).fold(0, u8::max),
             records: collect_records(files),

@@ -64,6 +64,11 @@ impl<F: FileSystem> VoteLog<F> {
         self.tracker = tracker;
     }
 
+    /// Returns whether its tracker has a synced vote.
+    pub fn has_tracked_vote(&self) -> bool {
+        self.tracker.has_vote()
+    }
+
     /// Every appended record must be durable.
     pub(super) fn update_tracker(&self) {
         if let (None, Some(writer)) = (&self.first_vote_filter, &self.writer)

@@ -1,11 +1,12 @@
 //! An open store changes no directory that replaces its own, and cuts no history that appears in it.
 
 use std::fs;
+use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use kiravale_ledger::{Disk, VoteLog};
+use kiravale_ledger::{CheckHandler, Damage, DamageLog, Disk, ScanError, VerifiedRange, VoteLog};
 
 use crate::repair::Peer;
 use crate::support::*;
@@ -96,4 +97,65 @@ fn vote_log_fails_instead_of_changing_another_directory() {
         assert!(read_files(&path) == files);
         result.unwrap_err();
     }
+}
+
+/// Puts an empty directory at `path` after a number of reads.
+struct Outage {
+    path: PathBuf,
+    hidden_path: PathBuf,
+    remaining_call_count: i64,
+}
+
+impl CheckHandler for Outage {
+    fn handle_progress(&mut self, _: u64) -> io::Result<()> {
+        match std::mem::replace(&mut self.remaining_call_count, 0) {
+            0 => {}
+            1 => fs::rename(&self.path, &self.hidden_path)
+                .and_then(|()| fs::create_dir(&self.path))?,
+            count => self.remaining_call_count = count - 1,
+        }
+        Ok(())
+    }
+
+    fn fetch_range(&mut self, damage: &Damage) -> Result<VerifiedRange, ScanError> {
+        panic!("the check took an outage of {:?} for damage: {}", self.path, damage.corruption)
+    }
+}
+
+/// The check must not even see damage, because the directory may be back before that is recorded.
+#[test]
+fn outage_that_begins_at_any_step_of_a_check_is_no_finding() {
+    let (template, _) = TestLedger::new(60).reopen_ledger().close_ledger();
+    for name in ["ledger", "ledger/segments", "ledger/index"] {
+        for call_count in 1.. {
+            let root = create_directory();
+            let [ledger_path, path, hidden_path] =
+                ["ledger", name, "hidden"].map(|name| root.path().join(name));
+            fs::rename(copy_directory(template.path()).path(), &ledger_path).unwrap();
+            let ledger = open_ledger(&ledger_path, build_options());
+            let outage = Outage { path, hidden_path, remaining_call_count: call_count };
+            let mut checker = ledger.get_reader().create_checker(outage);
+            let result = checker.scrub_ledger();
+            let damage_log = ledger.get_reader().get_damage_log().clone();
+            assert_eq!(damage_log.take_record(), None, "{name}, call {call_count}: {result:?}");
+            assert!(!matches!(result, Err(ScanError::Corrupt(_))), "{name}: {result:?}");
+            if checker.get_handler().remaining_call_count > 0 {
+                assert!(result.is_ok() && call_count > 3);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_log_ignores_findings_only_during_an_outage() {
+    let root = create_directory();
+    let [path, hidden_path] = ["vote-log", "hidden"].map(|name| root.path().join(name));
+    fs::create_dir(&path).unwrap();
+    let log = DamageLog::default().bind_to_disk(Disk::default().pin_directories(&[&path]).unwrap());
+    fs::rename(&path, &hidden_path).unwrap();
+    log.record_file(Path::new("during"));
+    fs::rename(&hidden_path, &path).unwrap();
+    log.record_file(Path::new("after"));
+    assert_eq!(log.take_record().unwrap().files, ["after"]);
 }

@@ -1,8 +1,9 @@
 //! A validator that missed a seal gets it, although it cannot apply the blocks after it (G5, G7).
 
+use std::fs;
 use std::sync::Arc;
 
-use kiravale_ledger::{Ledger, LedgerOptions, LedgerSource};
+use kiravale_ledger::{Ledger, LedgerOptions, read_protocol};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
 use kiravale_types::{Committee, Position};
@@ -51,22 +52,46 @@ fn source_that_imported_a_seal_ends_its_range_there() {
     }
 }
 
+/// Release 0.4.0 refuses any later version than 4, in byte 7 of the format file.
 #[test]
-fn protocol_of_the_head_is_read_without_opening_the_ledger() {
-    for protocol in [INITIAL_PROTOCOL, PROTOCOL_VERSION] {
-        let TestLedger { mut ledger, directory, .. } = TestLedger::new(0);
-        let has_own_protocol = || {
-            let committee = CONSORTIUM.committee.clone();
-            LedgerSource::has_head_of_protocol(directory.path(), committee, PROTOCOL_VERSION)
-                .unwrap()
+fn format_file_states_the_protocol_of_the_blocks() {
+    for (protocol, expected_version) in [(INITIAL_PROTOCOL, 4), (PROTOCOL_VERSION, 5)] {
+        let mut test = TestLedger::new(0);
+        let path = test.directory.path().to_owned();
+        let empty_format = fs::read(path.join("format")).unwrap();
+        let assert_format = |test: &TestLedger| {
+            assert_eq!(read_protocol(&path).unwrap(), protocol);
+            assert_eq!(fs::read(path.join("format")).unwrap()[7], expected_version);
+            test.ledger.get_reader().check_ledger().unwrap();
+            assert_eq!(test.ledger.get_reader().get_damage_log().get_finding_count(), 0);
         };
-        let draft = build_draft(&ledger.get_chain_state(), &[]);
-        let header = ledger.build(&draft).unwrap().unwrap().header;
-        let state = ledger.build(&force_protocol(draft, header, protocol)).unwrap().unwrap();
-        ledger.commit(&certify_state(&state)).unwrap();
+        let draft = build_draft(&test.ledger.get_chain_state(), &[]);
+        let header = test.ledger.build(&draft).unwrap().unwrap().header;
+        let state = test.ledger.build(&force_protocol(draft, header, protocol)).unwrap().unwrap();
+        test.ledger.commit(&certify_state(&state)).unwrap();
         for _ in 0..20 {
-            assert_eq!(has_own_protocol(), protocol == PROTOCOL_VERSION);
-            commit_blocks(&mut ledger, 1);
+            assert_format(&test);
+            commit_blocks(&mut test.ledger, 1);
         }
+        test = test.reopen_ledger();
+        assert_format(&test);
+        fs::write(path.join("format"), empty_format).unwrap();
+        assert_format(&test.reopen_ledger());
     }
+}
+
+#[test]
+fn ledger_of_a_later_protocol_is_refused() {
+    let (directory, _) = TestLedger::new(1).close_ledger();
+    let path = directory.path().join("format");
+    let mut bytes = fs::read(&path).unwrap();
+    let content_bytes = bytes.len() - 4;
+    bytes[48..50].copy_from_slice(&(PROTOCOL_VERSION + 1).to_le_bytes());
+    let checksum = crc32fast::hash(&bytes[..content_bytes]);
+    bytes[content_bytes..].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(&path, &bytes).unwrap();
+    let error =
+        Ledger::open(directory.path(), CONSORTIUM.committee.clone(), build_options()).unwrap_err();
+    assert!(error.to_string().contains("has blocks of protocol"), "{error}");
+    assert_eq!(fs::read(path).unwrap(), bytes);
 }

@@ -20,7 +20,7 @@ use crate::support::*;
 
 /// The version, last position, last writer and writers of each stream, by name.
 #[derive(Default)]
-struct Model {
+pub struct Model {
     streams: HashMap<String, (u64, Position, MemberId, Writers)>,
     reasons: Vec<StreamCondition>,
     request_count: u128,
@@ -112,7 +112,7 @@ impl Model {
 
     /// Commits blocks in chains of three. Each has an abandoned sibling, and a commit is appended only
     /// after the next chain is built.
-    fn commit_chains(&mut self, test: &mut TestLedger, seed: u64, chain_count: usize) {
+    pub fn commit_chains(&mut self, test: &mut TestLedger, seed: u64, chain_count: usize) {
         let (random, first_index) = (&mut StdRng::seed_from_u64(seed), test.blocks.len());
         let (mut expected, mut commits) =
             (Vec::new(), Vec::<kiravale_ledger::PendingCommit>::new());
@@ -145,7 +145,7 @@ impl Model {
     }
 
     /// Fails if a look-up fails, and panics if it is wrong.
-    fn compare_states(&self, ledger: &Ledger) -> std::io::Result<()> {
+    pub fn compare_states(&self, ledger: &Ledger) -> std::io::Result<()> {
         let reader = ledger.get_reader();
         for (name, expected) in &self.streams {
             let state = reader.find_stream(&resolve_name(name).get_id())?.unwrap();

@@ -10,7 +10,7 @@ mod scrape;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
@@ -37,6 +37,8 @@ pub(crate) struct Monitor {
     pub damage_reporter: Arc<DamageReporter>,
     /// `None` while the validator recovers from its files.
     api: Arc<Mutex<Option<Api>>>,
+    /// Whether `api` has a listener.
+    pub is_api_bound: Arc<AtomicBool>,
     /// The threads behind `api`.
     pub probes: Arc<ProgressProbes>,
     /// The attempts to recover from the files that have failed in a row.
@@ -58,6 +60,7 @@ impl Monitor {
             data_directory: Arc::new(data_directory),
             damage_reporter: Arc::new(damage_reporter),
             api: Arc::default(),
+            is_api_bound: Arc::default(),
             probes: Arc::default(),
             failed_recovery_count: Arc::default(),
         }
@@ -76,14 +79,14 @@ impl Monitor {
         if self.probes.find_hung_thread().is_some() {
             return Err("a thread hangs");
         }
-        self.get_api().ok_or("recovering from its files")?.check_readiness()
+        self.get_api().ok_or("recovering from its files")?.check_readiness()?;
+        self.is_api_bound.load(Ordering::Relaxed).then_some(()).ok_or("the API port is not bound")
     }
 
     /// Serves the endpoints at `configured_address`, or else on loopback.
     pub fn start_server(&self, configured_address: Option<SocketAddr>) -> Result<MonitoringServer> {
         let listener = match configured_address {
-            Some(address) => TcpListener::bind(address)
-                .with_context(|| format!("cannot listen on metrics_listen_address {address}"))?,
+            Some(address) => bind_metrics_address(address)?,
             None => bind_default_address().context("cannot listen for metrics on loopback")?,
         };
         let address = listener.local_addr()?;
@@ -108,6 +111,7 @@ impl Monitor {
 impl Drop for Attachment {
     fn drop(&mut self) {
         self.0.api.lock().take();
+        self.0.is_api_bound.store(false, Ordering::Relaxed);
         self.0.probes.clear();
     }
 }
@@ -117,6 +121,11 @@ impl Drop for MonitoringServer {
         self.stop_sender.take();
         let _ = self.thread.take().map(thread::JoinHandle::join);
     }
+}
+
+pub(crate) fn bind_metrics_address(address: SocketAddr) -> Result<TcpListener> {
+    TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on metrics_listen_address {address}"))
 }
 
 /// Further validators on one machine get any free port, so that they start without configuration.

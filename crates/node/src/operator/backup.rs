@@ -26,6 +26,7 @@ use crate::storage::data_directory::{
     OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
 };
 use crate::storage::directory_lock::is_directory_locked;
+use crate::storage::key_check::{OWNER_FILE, read_owner};
 use crate::storage::key_replacement::{load_key_succession, store_key_succession};
 use crate::storage::state_replacement::{check_restore_complete, replace_state};
 use crate::storage::storage_secret::{SecretFile, WrappingKeys};
@@ -37,9 +38,6 @@ use crate::{DataDirectory, DirectoryLock, KeyPlacement, NodeConfig};
 
 /// Holds [`hash_file_metadata`] as of the end of the last complete run.
 const VERIFIED_FILE: &str = "backup-verified";
-/// Holds the public key of the validator whose configuration the backup has. It is empty if the key
-/// link of the source led to a key that is not the source's.
-const OWNER_FILE: &str = "owner-public-key";
 const REPLICA_PORT: u16 = 7200;
 
 /// The options of a backup.
@@ -126,11 +124,16 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
     let is_usable = StoredLedger::open(&ledger_path, first_set, false)
         .is_ok_and(|backup| backup.check_end(&TornWrites::default()).is_ok());
     // Opening the ledger refuses the backup of another one, before any file is replaced.
-    let mut ledger =
-        open_ledger(backup_path, &genesis, derive_backup_key(data_path, &genesis), disk.clone())?;
+    let options = LedgerOptions {
+        key: derive_backup_key(data_path, &genesis),
+        disk: disk.clone(),
+        is_complete_copy: is_usable,
+        ..Default::default()
+    };
+    let mut ledger = open_ledger(backup_path, &genesis, options)?;
     let verified_bytes =
         if is_unchanged && !verifies_all { ledger.get_reader().get_byte_count() } else { 0 };
-    // A failed extension leaves the backup usable, also if it has converted an earlier format.
+    // A failed extension leaves the backup usable.
     if is_usable {
         ledger.get_syncer().confirm_height(ledger.get_chain_state().header.height);
         ledger.get_syncer().sync().with_context(|| format!("cannot sync {ledger_path:?}"))?;
@@ -146,12 +149,8 @@ pub fn create_backup<Handler: FnMut(Range<u64>)>(
         DataDirectory::CONFIG_FILE,
         NodeConfig::from_toml,
     )?;
-    // The user who makes the backup may have no access to the key.
-    if let Some(owner) = find_owner(data_path) {
-        let is_owner = !is_irregular_file(&data_path.join(DataDirectory::KEY_FILE))
-            || (DataDirectory::read_unlocked(data_path).and_then(|it| it.read_storage_keys()))
-                .is_ok_and(|secrets| has_ledger_of_secrets(data_path, &secrets));
-        let content = if is_owner { format!("{owner}\n") } else { String::new() };
+    if let Some(owner) = find_source_owner(data_path) {
+        let content = owner.map_or(String::new(), |owner| format!("{owner}\n"));
         disk.replace_file(&backup_path.join(OWNER_FILE), content.as_bytes())
             .with_context(|| format!("cannot write {OWNER_FILE} in {backup_path:?}"))?;
     }
@@ -326,7 +325,7 @@ pub fn restore_backup(
                 if rustix::process::geteuid().is_root() {
                     check_owner(data_path, data_path)?;
                 }
-                create_data_directory(data_path, &genesis, placement, &config, false)?;
+                create_data_directory(data_path, &genesis, placement, &config, || Ok(()))?;
                 Some(source)
             }
             (true, _) => None,
@@ -345,7 +344,8 @@ pub fn restore_backup(
     );
     let ((BackupReport { header, warnings }, role), replaced_paths) =
         replace_state(data_path, |staging_path| {
-            let mut ledger = open_ledger(staging_path, &genesis, storage_key, Disk::default())?;
+            let options = LedgerOptions { key: storage_key, ..Default::default() };
+            let mut ledger = open_ledger(staging_path, &genesis, options)?;
             ledger.adopt_committee(committee.clone())?;
             let report = copy_ledger(&source, &source_ledger, &mut ledger, handle_progress)?;
             let role = ledger.get_chain_state().registry.get_role(&own_key.get_public_key());
@@ -383,9 +383,19 @@ pub fn restore_backup(
 /// Returns the public key of the validator of a data directory, of its snapshot or of its backup.
 fn find_owner(path: &Path) -> Option<PublicKey> {
     let key = read_key_file(&path.join(DataDirectory::KEY_FILE)).map(|key| key.get_public_key());
-    key.ok().or_else(|| {
-        parse_regular_file(&path.join(OWNER_FILE), |text| text.trim().parse::<PublicKey>()).ok()
-    })
+    key.ok().or_else(|| read_owner(path))
+}
+
+/// Returns what the backup of `data_path` states about its validator, or `None` to keep that. The inner
+/// `None` means that the key link of a snapshot leads to another validator's key.
+fn find_source_owner(data_path: &Path) -> Option<Option<PublicKey>> {
+    let key_path = data_path.join(DataDirectory::KEY_FILE);
+    // The user who makes the backup may have no access to the key.
+    let Ok(key) = read_key_file(&key_path) else { return read_owner(data_path).map(Some) };
+    let is_owner = !is_irregular_file(&key_path)
+        || (DataDirectory::read_unlocked(data_path).and_then(|it| it.read_storage_keys()))
+            .is_ok_and(|secrets| has_ledger_of_secrets(data_path, &secrets));
+    Some(is_owner.then(|| key.get_public_key()))
 }
 
 /// Returns whether the storage secret of the ledger in the snapshot `path` belongs to `key`.
@@ -488,12 +498,12 @@ fn copy_ledger(
     Ok(BackupReport { header, warnings: source.check_end(&torn_writes)? })
 }
 
-fn open_ledger(parent: &Path, genesis: &Genesis, key: StorageKey, disk: Disk) -> Result<Ledger> {
+fn open_ledger(parent: &Path, genesis: &Genesis, options: LedgerOptions) -> Result<Ledger> {
     let path = parent.join(DataDirectory::LEDGER_DIRECTORY);
     Ledger::open(
         &path,
         Arc::new(Committee::new(genesis)),
-        LedgerOptions { key, disk, is_copy: true, ..Default::default() },
+        LedgerOptions { is_copy: true, ..options },
     )
     .with_context(|| format!("cannot open the ledger in {path:?}"))
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{LedgerSource, check_format};
+use kiravale_ledger::read_protocol;
 use kiravale_types::governance::PROTOCOL_VERSION;
 
 use crate::DataDirectory;
@@ -46,7 +46,7 @@ pub fn withdraw_binary(data_directory: &Path) -> Result<bool> {
 }
 
 /// Runs in the binary that is being staged, beside the running validator. It checks that this release
-/// can read the configuration, the keys and the ledger's format. Format 4 needs no side files.
+/// can read the configuration, the keys and the ledger's format.
 ///
 /// An earlier binary reads the staged link only after it has opened the ledger. It cannot open one with
 /// blocks of this binary's protocol, such as a restored one, so this binary is then activated at once.
@@ -54,12 +54,7 @@ pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
     let directory = DataDirectory::read_unlocked(data_directory)?;
     directory.read_storage_keys()?;
     let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
-    check_format(&ledger_path)?;
-    // An absent or damaged ledger is no reason to refuse: the validator downloads its blocks.
-    let committee = directory.load_committee();
-    if LedgerSource::has_head_of_protocol(&ledger_path, committee, PROTOCOL_VERSION)
-        .unwrap_or(false)
-    {
+    if read_protocol(&ledger_path)? == PROTOCOL_VERSION {
         activate_own_binary(data_directory).context("cannot record the activated binary")?;
     }
     Ok(())

@@ -81,7 +81,8 @@ impl DamageReporter {
         let log = DamageLog::with_handler({
             let file = file.clone();
             move |record| file.add_record(record)
-        });
+        })
+        .bind_to_disk(file.disk.clone());
         if let Some(error) = damage {
             tracing::error!(error = format!("{error:#}"), "replacing a damaged file");
             log.record_file(&file.path);

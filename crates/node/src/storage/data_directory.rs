@@ -7,18 +7,25 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_ledger::{Disk, FileSystem, StorageKey, load_committee, replace_erasure_key};
+use kiravale_ledger::{
+    Disk, FileSystem, StorageKey, load_committee, replace_erasure_key, replace_manifest_key,
+    store_committee,
+};
 use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::text_file::parse_text_file;
-use kiravale_types::{Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex};
+use kiravale_types::{
+    Committee, Genesis, Role, SecretKey, ValidatorDescriptor, ValidatorIndex, ValidatorSetHistory,
+};
 use parking_lot::Mutex;
 
 use crate::NodeConfig;
 use crate::storage::directory_guard::DirectoryGuard;
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
-use crate::storage::key_check::check_retired_key;
+use crate::storage::key_check::{OWNER_FILE, check_retired_key};
 use crate::storage::key_replacement::move_next_key;
-use crate::storage::log_recovery::{UPGRADE_FILE, create_log, replace_log_key};
+use crate::storage::log_recovery::{
+    UPGRADE_FILE, create_log, replace_empty_log_key, replace_log_key,
+};
 use crate::storage::state_replacement::complete_replacement;
 use crate::storage::storage_secret::{KeyReplacer, SecretFile, WrappingKeys};
 use crate::storage::volumes::{
@@ -38,6 +45,8 @@ pub struct DataDirectory {
     pub(crate) path: PathBuf,
     pub(crate) config: NodeConfig,
     pub(crate) genesis: Genesis,
+    /// The content of the version file, which an operator may have typed.
+    pub(crate) version_text: String,
     pub(crate) guard: Arc<DirectoryGuard>,
     pub(crate) secret_file: Arc<SecretFile>,
     lock: Option<DirectoryLock>,
@@ -45,7 +54,7 @@ pub struct DataDirectory {
     rotated_key: Mutex<Option<SecretKey>>,
 }
 
-/// A validator's private key, and the secret of its files, which a rotation does not change.
+/// A validator's private key, and the secret of its files.
 pub(crate) struct OwnKeys {
     pub secret: SecretKey,
     pub storage: StorageKey,
@@ -114,16 +123,39 @@ pub fn init_data_directory<'a>(
     key: impl Into<KeyPlacement<'a>>,
     config: &NodeConfig,
 ) -> Result<()> {
-    create_data_directory(path, genesis, key.into(), config, true)
+    genesis.validate()?;
+    init_data_directory_in_set(path, genesis, Committee::new(genesis).into(), key.into(), config)
 }
 
-/// Without a vote log the validator must rejoin before it votes (D4).
+/// Like [`init_data_directory`], and stores the changes that have led to the validator set `committee`.
+pub fn init_data_directory_in_set(
+    path: &Path,
+    genesis: &Genesis,
+    committee: Arc<Committee>,
+    key: KeyPlacement,
+    config: &NodeConfig,
+) -> Result<()> {
+    create_data_directory(path, genesis, key, config, || {
+        create_log(path, key.key, committee.get_ledger_id())?;
+        match committee.get_number() {
+            0 => Ok(()),
+            _ => store_committee(
+                &Disk::default(),
+                &path.join(DataDirectory::LEDGER_DIRECTORY),
+                committee,
+            ),
+        }
+    })
+}
+
+/// `create_state` runs before the directory is complete. Without a vote log the validator must rejoin
+/// before it votes (D4).
 pub(crate) fn create_data_directory(
     path: &Path,
     genesis: &Genesis,
     placement @ KeyPlacement { key, .. }: KeyPlacement,
     config: &NodeConfig,
-    has_vote_log: bool,
+    create_state: impl FnOnce() -> io::Result<()>,
 ) -> Result<()> {
     genesis.validate()?;
     let (committee, public_key) = (Committee::new(genesis), key.get_public_key());
@@ -149,9 +181,8 @@ pub(crate) fn create_data_directory(
         placement.store_key(path)?;
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
-        if has_vote_log {
-            create_log(path, key, committee.get_ledger_id())?;
-        }
+        write_new_file(&path.join(OWNER_FILE), &format!("{public_key}\n"))?;
+        create_state()?;
         // The version file is last, so a directory that has it is complete.
         File::open(path)?.sync_all()?;
         fs::rename(marker_path, path.join(DataDirectory::VERSION_FILE))?;
@@ -173,6 +204,9 @@ fn remove_incomplete_files(path: &Path, key: &SecretKey) -> Result<()> {
         DataDirectory::KEY_FILE,
         DataDirectory::GENESIS_FILE,
         DataDirectory::CONFIG_FILE,
+        OWNER_FILE,
+        &format!("{}/{}", DataDirectory::LEDGER_DIRECTORY, ValidatorSetHistory::FILE_NAME),
+        &format!("{}/validator-sets.tmp", DataDirectory::LEDGER_DIRECTORY),
         UPGRADE_FILE,
         &format!("{UPGRADE_FILE}.tmp"),
         INCOMPLETE_FILE,
@@ -229,7 +263,9 @@ impl DataDirectory {
             Self::VERSION_FILE
         );
         check_operator_files(path)?;
-        parse_text_file(&version_path, check_layout_version)?;
+        let version_text = parse_text_file(&version_path, |text| {
+            check_layout_version(text).map(|()| text.to_owned())
+        })?;
         let config = parse_text_file(&path.join(Self::CONFIG_FILE), NodeConfig::from_toml)?;
         let genesis = parse_text_file(&path.join(Self::GENESIS_FILE), Genesis::from_json)?;
         read_key_file(&path.join(Self::KEY_FILE))?;
@@ -237,6 +273,7 @@ impl DataDirectory {
             path: path.to_owned(),
             config,
             genesis,
+            version_text,
             guard: DirectoryGuard::new(path).into(),
             secret_file: SecretFile::new(path).into(),
             lock: None,
@@ -297,6 +334,9 @@ impl DataDirectory {
             replace_log_key(&self.path, committee, key, next_key, &self.guard.vote_tracker)?;
         // The checks report and repair the records that keep the replaced secret.
         let ledger_path = self.path.join(Self::LEDGER_DIRECTORY);
+        if let Err(error) = replace_manifest_key(&ledger_path, committee, key, next_key) {
+            tracing::warn!(%error, "cannot authenticate the manifest with the new secret");
+        }
         if let Err(error) = replace_erasure_key(&ledger_path, committee, key, next_key) {
             tracing::warn!(%error, "cannot authenticate the erased certificates with the new secret");
         }
@@ -319,11 +359,22 @@ impl DataDirectory {
         };
         let log_set = self.load_log_committee();
         let newest_set = std::cmp::max_by_key(committee, &log_set, |set| set.get_number());
-        check_retired_key(newest_set, key.get_public_key(), next_key.get_public_key())?;
+        check_retired_key(&self.path, newest_set, &key, next_key.get_public_key())?;
         // The storage secret is about to depend on the next key. `move_next_key` reports a lasting failure.
         _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
         let keys = WrappingKeys { current: &next_key, retired: Some(&key) };
-        let storage = self.secret_file.load_secret(committee, keys, replace_key)?;
+        // An editor can provide a key that no set has had, so its secret is neither trusted nor kept.
+        let is_approved = self.rotated_key.lock().is_some()
+            || newest_set.find_member(&key.get_public_key()).is_some();
+        let storage =
+            self.secret_file.load_secret(committee, keys, &mut |secret, next_secret| {
+                if is_approved {
+                    return replace_key(secret, next_secret);
+                }
+                let convert_log = || replace_empty_log_key(&self.path, secret, next_secret);
+                self.guard.log_lock.run_before_votes(convert_log).transpose()?;
+                replace_key(next_secret, next_secret).map(|_| true)
+            })?;
         let (ledger_id, new_key) = (committee.get_ledger_id(), next_key.get_public_key());
         let previous_key = self.rotated_key.lock().replace(next_key.clone());
         let old_key =
@@ -333,7 +384,20 @@ impl DataDirectory {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;
+        self.record_owner(&Disk::default(), &next_key);
         Ok(OwnKeys { secret: next_key, storage })
+    }
+
+    /// Records the key of `validator.key` as the owner, if that is `key`. A failure only weakens a check.
+    pub(crate) fn record_owner(&self, disk: &Disk, key: &SecretKey) {
+        let public_key = key.get_public_key();
+        let stored_key = read_key_file(&self.path.join(Self::KEY_FILE));
+        if stored_key.is_ok_and(|it| it.get_public_key() == public_key)
+            && let Err(error) =
+                self.guard.hint_files.store_file(disk, OWNER_FILE, format!("{public_key}\n"))
+        {
+            tracing::warn!(%error, "cannot write {OWNER_FILE}");
+        }
     }
 
     /// Returns the storage secret, and then that of an incomplete replacement. It changes no file.

@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
+use super::hint_files::HintFiles;
 use super::log_lock::VoteLogLock;
 
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
@@ -44,6 +45,7 @@ pub(crate) struct DirectoryGuard {
     history: Mutex<(Vec<FirstUse>, bool)>,
     pub vote_tracker: VoteTracker,
     pub log_lock: VoteLogLock,
+    pub hint_files: HintFiles,
 }
 
 #[derive(Debug, Clone)]
@@ -57,7 +59,7 @@ struct StateDirectory {
 }
 
 /// The inode number and the creation time. Unlike the device number, they outlast a reboot.
-type DirectoryId = (u64, Option<SystemTime>);
+pub(super) type DirectoryId = (u64, Option<SystemTime>);
 
 /// One item of [`HISTORY_FILE`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -76,6 +78,7 @@ impl DirectoryGuard {
             history: Mutex::default(),
             vote_tracker: VoteTracker::default(),
             log_lock: VoteLogLock::default(),
+            hint_files: HintFiles::new(data_path),
         }
     }
 
@@ -189,7 +192,7 @@ impl DirectoryGuard {
     pub fn store_history(&self, disk: &Disk) -> io::Result<bool> {
         let (history, is_stored) = &mut *self.history.lock();
         let (path, text) = (self.data_path.join(HISTORY_FILE), format_json(history));
-        let has_changed = read_from_device(&path, 0..MAX_HISTORY_BYTES)? != text;
+        let has_changed = disk.read_from_device(&path, 0..MAX_HISTORY_BYTES)? != text;
         if has_changed {
             disk.replace_file(&path, text.as_bytes())?;
         }
@@ -201,7 +204,7 @@ fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {
     Ok(serde_json::from_slice(&read_from_device(path, 0..MAX_HISTORY_BYTES)?)?)
 }
 
-fn read_directory_id(path: &Path) -> io::Result<DirectoryId> {
+pub(super) fn read_directory_id(path: &Path) -> io::Result<DirectoryId> {
     path.metadata().map(|metadata| (metadata.ino(), metadata.created().ok()))
 }
 

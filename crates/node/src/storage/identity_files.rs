@@ -8,7 +8,7 @@ use kiravale_ledger::{Disk, read_from_device};
 use kiravale_types::Genesis;
 
 use crate::DataDirectory;
-use crate::storage::data_directory::{LAYOUT_VERSION, check_layout_version};
+use crate::storage::data_directory::LAYOUT_VERSION;
 use crate::storage::directory_guard::{DirectoryGuard, HISTORY_FILE};
 use crate::storage::log_recovery::{UPGRADE_FILE, is_log_upgraded, record_upgrade};
 use crate::storage::storage_secret::{SECRET_FILE, SecretFile};
@@ -20,6 +20,7 @@ pub struct IdentityFiles {
     pub disk: Disk,
     pub data_directory: PathBuf,
     pub genesis: Genesis,
+    pub version_text: String,
     pub guard: Arc<DirectoryGuard>,
     pub secret_file: Arc<SecretFile>,
     /// Whether [`UPGRADE_FILE`] existed after the start. If not, the vote log awaits its conversion.
@@ -34,7 +35,8 @@ impl IdentityFiles {
         let is_genesis = |text: &str| {
             Genesis::from_json(text).is_ok_and(|it| it.compute_ledger_id() == ledger_id)
         };
-        let is_version = |text: &str| check_layout_version(text).is_ok();
+        let version_text = format!("{LAYOUT_VERSION}\n");
+        let is_version = |text: &str| text == self.version_text || text == version_text;
         let is_marker_missing = self.is_log_upgraded && !is_log_upgraded(&self.data_directory)?;
         if is_marker_missing {
             record_upgrade(&self.disk, &self.data_directory)?;
@@ -44,11 +46,13 @@ impl IdentityFiles {
             self.guard.store_history(&self.disk)?.then_some(HISTORY_FILE),
             self.secret_file.restore_file(&self.disk)?.then_some(SECRET_FILE),
             self.restore_file(DataDirectory::GENESIS_FILE, is_genesis, || self.genesis.to_json())?,
-            self.restore_file(DataDirectory::VERSION_FILE, is_version, || {
-                format!("{LAYOUT_VERSION}\n")
-            })?,
+            self.restore_file(DataDirectory::VERSION_FILE, is_version, || version_text.clone())?,
         ];
-        Ok(names.into_iter().flatten().collect())
+        Ok(names
+            .into_iter()
+            .flatten()
+            .chain(self.guard.hint_files.restore_files(&self.disk)?)
+            .collect())
     }
 
     fn restore_file(

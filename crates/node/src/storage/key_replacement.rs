@@ -82,7 +82,7 @@ fn move_live_key(data_directory: &Path, committee: &Committee, live_key: PublicK
     }
     let old_key = read_key_file(&data_directory.join(DataDirectory::KEY_FILE))?;
     if old_key.get_public_key() != live_key {
-        check_retired_key(committee, old_key.get_public_key(), live_key)?;
+        check_retired_key(data_directory, committee, &old_key, live_key)?;
         move_next_key(data_directory, committee.get_ledger_id(), &old_key, live_key)?;
         File::open(data_directory)?.sync_all()?;
     }

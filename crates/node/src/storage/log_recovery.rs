@@ -10,17 +10,21 @@ use kiravale_consensus::{
     verify_logged_message,
 };
 use kiravale_ledger::{
-    Disk, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker, store_committee,
+    Disk, FileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog, VoteTracker,
+    store_committee,
 };
 use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor};
+use crate::storage::last_vote_log::is_last_vote_elsewhere;
 use crate::storage::log_lock::VoteLogLock;
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
 /// It is outside the log's directory, so replacing that does not remove it.
 pub(crate) const UPGRADE_FILE: &str = "vote-log-version";
+/// The first byte of an encoded [`Record::Batch`].
+const BATCH_TAG: u8 = 0;
 
 /// Creates the empty log that states that `key` has never voted (D4).
 pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) -> io::Result<()> {
@@ -127,8 +131,8 @@ pub(crate) fn has_earlier_start(
     committee: &Committee,
 ) -> io::Result<bool> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let Ok(log) = UnauthenticatedLog::read(disk.clone(), &path)? else { return Ok(false) };
-    Ok(match decode_log(log.records, committee) {
+    let Ok(records) = read_state_records(disk, &path)? else { return Ok(false) };
+    Ok(match decode_log(records, committee) {
         Ok(records) => {
             records.iter().any(|it| matches!(it, Record::State(StateRecord::Started(_))))
         }
@@ -136,16 +140,45 @@ pub(crate) fn has_earlier_start(
     })
 }
 
-/// Returns whether the log is absent, or records a state loss. It may then stand in for a volume that
-/// is not mounted. It also returns `true` if a directory of `disk` has been replaced.
-pub(crate) fn may_be_substitute(disk: &Disk, data_path: &Path, committee: &Committee) -> bool {
+/// Returns whether `vote-log/` holds the validator's last vote under `key`, so that no other log can need an
+/// earlier secret. This is the only condition on which a replaced secret is dropped before the next vote.
+///
+/// It is `false` if a directory of `disk` has been replaced.
+pub(crate) fn is_current_log(
+    disk: &Disk,
+    data_path: &Path,
+    committee: &Committee,
+    key: &StorageKey,
+) -> io::Result<bool> {
     let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
-    let log = UnauthenticatedLog::read(disk.clone(), &path);
-    let (Ok(Ok(log)), Ok(())) = (log, disk.check_directories()) else { return true };
-    match decode_log(log.records, committee) {
-        Ok(records) => is_state_lost(&records),
-        Err(error) => !matches!(error, LogError::LaterSet(_)),
-    }
+    let check_log = || {
+        let Ok(records) = read_state_records(disk, &path)? else { return Ok(false) };
+        let is_complete = match decode_log(records, committee) {
+            Ok(records) => !is_state_lost(&records),
+            Err(error) => matches!(error, LogError::LaterSet(_)),
+        };
+        Ok(is_complete
+            && !is_last_vote_elsewhere(data_path)?
+            && !VoteLog::has_other_key(disk.clone(), &path, key)?)
+    };
+    let result = check_log();
+    if disk.check_directories().is_ok() { result } else { Ok(false) }
+}
+
+/// Returns the unauthenticated records of the log in `path` but its batches, or why it is lost.
+pub(super) fn read_state_records(
+    disk: &Disk,
+    path: &Path,
+) -> io::Result<Result<Vec<Bytes>, String>> {
+    let is_state = |payload: &Bytes| payload.first() != Some(&BATCH_TAG);
+    let log = UnauthenticatedLog::read_with_filter(disk.clone(), path, is_state)?;
+    Ok(log.map(|log| log.records))
+}
+
+/// Returns whether the directory of the vote log holds a file of records.
+pub(crate) fn has_log_file(data_path: &Path) -> bool {
+    let names = Disk::default().list_files(&data_path.join(DataDirectory::VOTE_LOG_DIRECTORY));
+    names.unwrap_or_default().iter().any(|name| name.ends_with(".log"))
 }
 
 pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
@@ -155,8 +188,7 @@ pub(crate) fn is_log_upgraded(data_path: &Path) -> io::Result<bool> {
 /// Authenticates the log with `next_key` instead of `key`. It leaves a log that `key` does not
 /// authenticate as it is, so it can be repeated after a crash.
 ///
-/// It returns `false` if another log may need `key`: see [`may_be_substitute`]. So it does if the log has
-/// a third key, or if a volume is mounted meanwhile, which then receives no write.
+/// It returns the result of [`is_current_log`]. A volume that is mounted meanwhile receives no write.
 pub(crate) fn replace_log_key(
     data_path: &Path,
     committee: &Committee,
@@ -169,13 +201,29 @@ pub(crate) fn replace_log_key(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
         result => result?,
     };
-    let has_other_key = rewrite_log(&disk, data_path, committee, key, next_key, tracker)
-        .and_then(|()| VoteLog::has_other_key(disk.clone(), &path, next_key));
-    match has_other_key {
+    match rewrite_log(&disk, data_path, committee, key, next_key, tracker) {
         Err(error) if disk.check_directories().is_ok() => Err(error),
-        result => {
-            Ok(matches!(result, Ok(false)) && !may_be_substitute(&disk, data_path, committee))
+        _ => is_current_log(&disk, data_path, committee, next_key),
+    }
+}
+
+/// Like [`replace_log_key`], for the secret of a key that no set has had. That key has never voted, so
+/// any record under it is an editor's, and leaves the log lost.
+pub(crate) fn replace_empty_log_key(
+    data_path: &Path,
+    key: &StorageKey,
+    next_key: &StorageKey,
+) -> io::Result<()> {
+    let path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let disk = match Disk::default().pin_directories(&[&path]) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result?,
+    };
+    match VoteLog::open(disk, &path, key)? {
+        (mut log, Recovery::Records(records)) if records.is_empty() => {
+            log.rewrite_records(next_key, records)
         }
+        _ => Ok(()),
     }
 }
 
@@ -333,7 +381,7 @@ mod tests {
         std::fs::rename(volume_path, &path).unwrap();
         let tracker = VoteTracker::default();
         _ = rewrite_log(&disk, directory.path(), &committee, &key, &next_key, &tracker);
-        assert!(may_be_substitute(&disk, directory.path(), &committee));
+        assert!(!is_current_log(&disk, directory.path(), &committee, &key).unwrap());
         let (_, recovery) = VoteLog::open(Disk::default(), &path, &key).unwrap();
         assert!(matches!(recovery, Recovery::Records(records) if records.len() == 1));
     }

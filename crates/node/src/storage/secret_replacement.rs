@@ -3,12 +3,12 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource, VoteLog};
+use kiravale_ledger::{Disk, Ledger, LedgerEnd, LedgerOptions, LedgerSource};
 use kiravale_types::Header;
 
 use crate::DataDirectory;
 use crate::storage::damage_history::DamageReporter;
-use crate::storage::log_recovery::{has_earlier_start, may_be_substitute};
+use crate::storage::log_recovery::{has_earlier_start, is_current_log};
 
 /// Gives the stopped validator of `data_path` a random storage secret, rebuilds its indexes from the
 /// certified blocks, and returns the last of those. A start after an interruption completes the work.
@@ -24,9 +24,9 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
     ensure!(
         directory.config.is_replica
-            || !(may_be_substitute(&Disk::default(), data_path, &committee)
-                || VoteLog::has_other_key(Disk::default(), &log_path, &keys.storage)?),
-        "{log_path:?} holds no vote log, or a lost one; mount it, or let the validator rejoin first"
+            || is_current_log(&Disk::default(), data_path, &committee, &keys.storage)?,
+        "{log_path:?} holds no vote log, a lost one, or another than that of the last vote; mount \
+         it, or let the validator rejoin first, and vote"
     );
     let DamageReporter { log: damage_log, .. } = &DamageReporter::open(Disk::default(), data_path)?;
     let recover_ledger = |key| -> Result<Header> {
@@ -46,11 +46,10 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
     // Only the old secret authenticates the durable length, which tells a power loss from damage.
     recover_ledger(keys.storage)?;
     let mut is_log_converted = false;
-    let key =
-        directory.secret_file.replace_secret(&committee, &keys.secret, &mut |key, next_key| {
-            is_log_converted = directory.replace_file_keys(&committee, key, next_key)?;
-            Ok(is_log_converted)
-        })?;
+    let key = directory.secret_file.replace_secret(&mut |key, next_key| {
+        is_log_converted = directory.replace_file_keys(&committee, key, next_key)?;
+        Ok(is_log_converted)
+    })?;
     let header = recover_ledger(key)?;
     ensure!(
         is_log_converted,

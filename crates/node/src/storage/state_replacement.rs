@@ -13,6 +13,7 @@ use kiravale_ledger::{
 use kiravale_types::Timestamp;
 
 use crate::DataDirectory;
+use crate::storage::last_vote_log::LAST_VOTE_LOG_FILE;
 use crate::storage::volumes::{
     REPLACED_PREFIX, create_private_directory, install_files, list_entries, list_state_directories,
     move_files,
@@ -145,7 +146,7 @@ fn distribute_staged_files(data_path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn remove_staged_files(data_path: &Path) -> std::io::Result<()> {
+pub(crate) fn remove_staged_files(data_path: &Path) -> std::io::Result<()> {
     let paths = list_staged_parts(data_path).map(|(_, path)| path);
     for path in paths.into_iter().chain([get_staging_path(data_path)]) {
         if path.is_dir() {
@@ -170,6 +171,7 @@ fn remove_marker(data_path: &Path, name: &str) -> std::io::Result<()> {
 
 /// The vote log goes first, so no crash leaves it beside an older ledger.
 fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> {
+    Disk::default().remove_file(&data_path.join(LAST_VOTE_LOG_FILE))?;
     let mut aside_paths = vec![data_path.join(aside_name)];
     for (name, kind) in [
         (DataDirectory::VOTE_LOG_DIRECTORY, DirectoryKind::VoteLog),

@@ -1,15 +1,18 @@
 //! The secret of a data directory's MACs (`journal/storage-secret.md`).
 //!
 //! It derives from the validator key, unless `replace-storage-secret` or a rotation under release 0.4.0 has
-//! left another one in a file, wrapped by that key. A rotation returns to the derived secret. The new key
-//! wraps an earlier one only while the vote log is absent or lost, because the original may yet return.
+//! left another one in a file, wrapped by that key. A rotation returns to the derived secret.
+//!
+//! A replaced secret is kept exactly until the log with the validator's last vote has the new one: either
+//! that log is converted, or a later vote is synced. Every other log is then out of date.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kiravale_ledger::{Disk, FileSystem, StorageKey, open_regular_file, read_from_device};
+use kiravale_ledger::{Disk, FileSystem, StorageKey, open_regular_file};
 use kiravale_types::{Committee, PublicKey, SecretKey};
 use parking_lot::Mutex;
 
@@ -19,10 +22,12 @@ use crate::storage::key_check::check_directory_key;
 
 pub(crate) const SECRET_FILE: &str = "storage-secret";
 const MAX_FILE_BYTES: u64 = 4096;
+/// A rotation holds the lock while it waits for the thread of the vote log.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Durably authenticates the vote log with the second secret instead of the first, and does or starts the
 /// same for the ledger. It may be repeated after a crash. It returns whether the first secret may be
-/// dropped, which is so unless another vote log may return.
+/// dropped; see [`super::log_recovery::is_current_log`].
 pub(crate) type KeyReplacer<'a> = dyn FnMut(&StorageKey, &StorageKey) -> Result<bool> + 'a;
 
 #[derive(Debug)]
@@ -48,6 +53,8 @@ struct LoadedSecret {
     content: Vec<u8>,
     /// The validator key with which the secret was last loaded.
     public_key: PublicKey,
+    /// The secret that derives from that key.
+    wrapping_key: StorageKey,
 }
 
 impl SecretFile {
@@ -75,13 +82,24 @@ impl SecretFile {
             "{} now holds the key {public_key}, expected {previous_key}",
             DataDirectory::KEY_FILE
         );
-        let wrapping_key = StorageKey::new(keys.current, committee.get_ledger_id());
         if public_key != previous_key {
-            loaded
-                .replaced_secrets
-                .push(std::mem::replace(&mut loaded.secret, wrapping_key.clone()));
+            loaded.wrapping_key = StorageKey::new(keys.current, committee.get_ledger_id());
+            let replaced = std::mem::replace(&mut loaded.secret, loaded.wrapping_key.clone());
+            loaded.replaced_secrets.push(replaced);
         }
-        Ok(cached.insert(self.store_secret(&wrapping_key, loaded, replace_key)?).secret.clone())
+        Ok(cached.insert(self.store_secret(loaded, replace_key)?).secret.clone())
+    }
+
+    /// Drops the replaced secrets, because the open vote log has synced a vote.
+    pub(crate) fn drop_replaced_secrets(&self, disk: &Disk) -> Result<()> {
+        let Some(mut cached) = self.loaded.try_lock_for(LOCK_TIMEOUT) else { return Ok(()) };
+        if let Some(loaded) = cached.as_mut().filter(|it| !it.replaced_secrets.is_empty()) {
+            let mut next = LoadedSecret { replaced_secrets: Vec::new(), ..loaded.clone() };
+            self.write_file(disk, &mut next)?;
+            *loaded = next;
+            tracing::info!("dropped the replaced storage secret");
+        }
+        Ok(())
     }
 
     /// Returns what [`Self::load_secret`] would, and then the secret of an incomplete replacement. It
@@ -101,22 +119,13 @@ impl SecretFile {
     }
 
     /// Replaces the loaded secret by a random one. No file of the directory may be open.
-    pub(crate) fn replace_secret(
-        &self,
-        committee: &Committee,
-        key: &SecretKey,
-        replace_key: &mut KeyReplacer,
-    ) -> Result<StorageKey> {
-        let (secret, replaced_secret) = (StorageKey::generate(), self.get_secret());
-        let wrapping_key = StorageKey::new(key, committee.get_ledger_id());
-        let loaded = LoadedSecret {
-            content: self.write_file(&wrapping_key, &[&secret, &replaced_secret])?,
-            secret: secret.clone(),
-            replaced_secrets: vec![replaced_secret],
-            public_key: key.get_public_key(),
-        };
-        *self.loaded.lock() = Some(self.store_secret(&wrapping_key, loaded, replace_key)?);
-        Ok(secret)
+    pub(crate) fn replace_secret(&self, replace_key: &mut KeyReplacer) -> Result<StorageKey> {
+        let mut cached = self.loaded.lock();
+        let mut loaded = cached.clone().expect("the keys are loaded first");
+        let replaced = std::mem::replace(&mut loaded.secret, StorageKey::generate());
+        loaded.replaced_secrets.insert(0, replaced);
+        self.write_file(&Disk::default(), &mut loaded)?;
+        Ok(cached.insert(self.store_secret(loaded, replace_key)?).secret.clone())
     }
 
     /// Rewrites the file, and returns `true`, if the device does not hold what was loaded.
@@ -124,7 +133,7 @@ impl SecretFile {
         let (path, Some(loaded)) = (self.get_path(), &*self.loaded.lock()) else {
             return Ok(false);
         };
-        if read_from_device(&path, 0..MAX_FILE_BYTES)? == loaded.content {
+        if disk.read_from_device(&path, 0..MAX_FILE_BYTES)? == loaded.content {
             return Ok(false);
         }
         disk.replace_file(&path, &loaded.content).map(|()| true)
@@ -157,13 +166,13 @@ impl SecretFile {
             content.clear();
         }
         let public_key = keys.current.get_public_key();
-        Ok(LoadedSecret { secret, replaced_secrets, content, public_key })
+        let wrapping_key = derive_key(keys.current);
+        Ok(LoadedSecret { secret, replaced_secrets, content, public_key, wrapping_key })
     }
 
     /// Completes a rotation or a replacement of `loaded`. A start after a crash repeats it.
     fn store_secret(
         &self,
-        wrapping_key: &StorageKey,
         mut loaded: LoadedSecret,
         replace_key: &mut KeyReplacer,
     ) -> Result<LoadedSecret> {
@@ -179,12 +188,11 @@ impl SecretFile {
                 loaded.replaced_secrets.clear();
             } else {
                 tracing::warn!(
-                    "keeping the replaced storage secret, because the vote log is absent or lost; \
-                     restart the validator once it votes"
+                    "keeping the replaced storage secret, because the vote log may lack the last \
+                     vote; the validator drops it when it next votes"
                 );
             }
-            let secrets = [&loaded.secret].into_iter().chain(&loaded.replaced_secrets);
-            loaded.content = self.write_file(wrapping_key, &Vec::from_iter(secrets))?;
+            self.write_file(&disk, &mut loaded)?;
         } else if loaded.content.is_empty() && path.metadata().is_ok_and(|it| it.len() > 0) {
             tracing::error!(?path, "the storage secret is damaged");
             disk.rename_file(&path, &path.with_extension("damaged"))?;
@@ -192,12 +200,13 @@ impl SecretFile {
         Ok(loaded)
     }
 
-    /// Durably stores `secrets`, and returns the content of the file.
-    fn write_file(&self, wrapping_key: &StorageKey, secrets: &[&StorageKey]) -> Result<Vec<u8>> {
-        let (path, content) = (self.get_path(), wrapping_key.wrap_keys(secrets.iter().copied()));
-        (Disk::default().replace_file(&path, &content))
-            .with_context(|| format!("cannot write {path:?}"))?;
-        Ok(content)
+    /// Durably stores the secrets of `loaded`, and updates its `content`.
+    fn write_file(&self, disk: &Disk, loaded: &mut LoadedSecret) -> Result<()> {
+        let secrets = [&loaded.secret].into_iter().chain(&loaded.replaced_secrets);
+        let (path, content) = (self.get_path(), loaded.wrapping_key.wrap_keys(secrets));
+        disk.replace_file(&path, &content).with_context(|| format!("cannot write {path:?}"))?;
+        loaded.content = content;
+        Ok(())
     }
 
     fn get_path(&self) -> PathBuf {

@@ -5,7 +5,7 @@ mod faults;
 pub mod listeners;
 pub mod node;
 pub mod process;
-mod resources;
+pub mod resources;
 mod runtime;
 mod services;
 mod set_tasks;

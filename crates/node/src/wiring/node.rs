@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::{Disk, PlannedReopening, find_os_error};
+use kiravale_ledger::{Disk, OpeningGate, PlannedReopening, find_os_error};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
@@ -54,6 +54,8 @@ pub(super) struct Environment {
     /// Leads to [`NodeRuntime::enter_set`].
     pub request_set_change: Arc<dyn Fn(Arc<Committee>) + Send + Sync>,
     pub activate_binary: ActivationHandler,
+    /// Closed if the process is stopped during its start.
+    pub opening_gate: OpeningGate,
     #[cfg(feature = "fault-injection")]
     pub faults: tokio::sync::watch::Receiver<FaultSettings>,
 }
@@ -68,12 +70,13 @@ impl Node {
     /// Starts the validator of `data_directory`. It returns once the validator listens. Unlike
     /// [`crate::run_node`], it executes no staged binary.
     pub fn start(data_directory: &Path) -> Result<Self> {
-        Self::start_with_activation(data_directory, Arc::new(drop))
+        Self::start_with_activation(data_directory, Arc::new(drop), OpeningGate::default())
     }
 
     pub(super) fn start_with_activation(
         data_directory: &Path,
         activate_binary: ActivationHandler,
+        opening_gate: OpeningGate,
     ) -> Result<Self> {
         let (commands, command_receiver) = mpsc::channel();
         let disk = Disk::default();
@@ -103,6 +106,7 @@ impl Node {
             disk,
             clock,
             activate_binary,
+            opening_gate,
             request_set_change: {
                 let commands = commands.clone();
                 Arc::new(move |committee| drop(commands.send(Command::EnterSet(committee))))

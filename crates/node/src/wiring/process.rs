@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::{Context, Result};
+use kiravale_ledger::OpeningGate;
 use nix::sys::signal::{SigSet, Signal};
 use rustix::process::DumpableBehavior;
 #[cfg(feature = "fault-injection")]
@@ -91,8 +92,10 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
     if let Some(binary) = NextBinary::find_activated(data_directory)? {
         return execute_binary(&binary, &mut signals);
     }
+    let opening_gate = OpeningGate::default();
+    let gate = opening_gate.clone();
     spawn_thread("start", move || {
-        let result = Node::start_with_activation(&path, activate_binary);
+        let result = Node::start_with_activation(&path, activate_binary, gate);
         let has_failed = result.is_err();
         let _ = sender.send(result);
         if has_failed {
@@ -124,12 +127,32 @@ fn run_until_stop_signal(data_directory: &Path, mut signals: Signals) -> Result<
         return execute_binary(&binary, &mut signals);
     }
     tracing::info!("validator is stopping");
-    // A validator that still starts has admitted nothing, and its recovery can be repeated.
-    if let Some(node) = node.or(started_node.try_recv().ok().transpose()?) {
+    let node = match node.or(started_node.try_recv().ok().transpose()?) {
+        None => cancel_start(&opening_gate, &started_node)?,
+        node => node,
+    };
+    if let Some(node) = node {
         wait_for_stop(|| node.stop_gracefully())?;
     }
     tracing::info!("validator stopped");
     Ok(())
+}
+
+/// Returns the node if its start completes nevertheless. A start that has not opened the ledger can be
+/// repeated, so only one that must close it is awaited.
+fn cancel_start(
+    opening_gate: &OpeningGate,
+    started_node: &mpsc::Receiver<Result<Node>>,
+) -> Result<Option<Node>> {
+    if !opening_gate.close_gate() {
+        return Ok(None);
+    }
+    let result = started_node.recv_timeout(STOP_TIMEOUT);
+    let is_cancellation = |error: &io::Error| error.kind() == io::ErrorKind::Interrupted;
+    match result.with_context(|| format!("the start did not stop within {STOP_TIMEOUT:?}"))? {
+        Err(error) if error.downcast_ref().is_some_and(is_cancellation) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn wait_for_stop(stop: impl FnOnce() + Send + 'static) -> Result<()> {

@@ -13,7 +13,7 @@ use kiravale_ledger::{
 };
 use kiravale_network::SetExchange;
 use kiravale_types::key_file::read_key_file;
-use kiravale_types::{Committee, Cut};
+use kiravale_types::{Committee, Cut, SecretKey};
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 
@@ -23,6 +23,7 @@ use crate::DataDirectory;
 use crate::common::membership::create_client;
 use crate::peers::discovery::SetDiscovery;
 use crate::storage::data_directory::OwnKeys;
+use crate::storage::key_check::check_retired_key;
 use crate::storage::log_recovery::{has_earlier_start, recover_log, track_votes, upgrade_log};
 
 /// After this time without a later set, the start fails with [`MissingSetChange`].
@@ -31,16 +32,29 @@ const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Finds the reasons for a refusal that would otherwise show after the ledger's recovery, which writes.
 pub(super) fn check_start(environment: &Environment, runtime: &Runtime) -> Result<()> {
     let Environment { directory, disk, .. } = environment;
+    let (committee, key) = check_stored_files(disk, directory)?;
+    runtime.block_on(check_configured_addresses(&directory.config, &committee, &key))
+}
+
+/// The part of [`check_start`] that `doctor` shares. It returns the newest known set, and the key in it.
+pub(crate) fn check_stored_files(
+    disk: &Disk,
+    directory: &DataDirectory,
+) -> Result<(Arc<Committee>, SecretKey)> {
     let committee = directory.load_committee();
     let key = read_key_file(&directory.path.join(DataDirectory::KEY_FILE))?;
-    let key = directory.find_rotated_key(&committee, &key).unwrap_or(key);
+    let next_key = directory.find_rotated_key(&committee, &key);
+    if let Some(next_key) = &next_key {
+        check_retired_key(&directory.path, &committee, &key, next_key.get_public_key())?;
+    }
+    let key = next_key.unwrap_or(key);
     if committee.find_validator(&key.get_public_key()).is_some() {
         refuse_replica(directory)?;
         let path = directory.path.join(DataDirectory::VOTE_LOG_DIRECTORY);
         VoteLog::check_access(disk.clone(), &path)
             .with_context(|| format!("cannot open the vote log in {}", path.display()))?;
     }
-    runtime.block_on(check_configured_addresses(&directory.config, &committee, &key))
+    Ok((committee, key))
 }
 
 /// Fails if `directory`, whose key is in the validator set, is configured as a replica.
@@ -65,6 +79,7 @@ pub(super) fn open_ledger(
             key: keys.storage.clone(),
             disk: disk.clone(),
             damage_log: monitor.damage_reporter.log.clone(),
+            opening_gate: environment.opening_gate.clone(),
             ..LedgerOptions::default()
         };
         #[cfg(feature = "fault-injection")]

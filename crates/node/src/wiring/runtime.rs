@@ -34,9 +34,11 @@ use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::membership::Follower;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
+use crate::storage::last_vote_log::{is_last_vote_elsewhere, record_vote};
 use crate::storage::ledger_thread::LedgerCommand;
-use crate::storage::log_recovery::{may_be_substitute, replace_log_key};
+use crate::storage::log_recovery::{is_current_log, replace_log_key};
 use crate::storage::log_thread::run_log_thread;
+use crate::storage::state_replacement::remove_staged_files;
 use crate::storage::storage_secret::KeyReplacer;
 
 /// Dropping it stops and joins every thread, in the order of the fields.
@@ -54,6 +56,10 @@ impl NodeRuntime {
     pub fn start(environment: &Environment) -> Result<Self> {
         let api_runtime = build_runtime("api")?;
         check_start(environment, &api_runtime)?;
+        // No marker names the files, because opening the directory has completed any replacement.
+        if let Err(error) = remove_staged_files(&environment.directory.path) {
+            tracing::warn!(%error, "cannot remove the partial copy of an interrupted restore");
+        }
         let (ledger, keys) = {
             let _runtime_context = api_runtime.enter();
             open_ledger(environment, &api_runtime)?
@@ -65,11 +71,13 @@ impl NodeRuntime {
         let services = Services::start(environment, api_runtime, ledger, &keys, membership)?;
         publish_first_status(&services, core.as_ref(), &committee);
         let set_tasks = SetTasks::start(environment, &services, &keys.storage)?;
-        let log_worker = log.map(|log| spawn_log_worker(&services, log)).transpose()?;
+        let log_worker =
+            log.map(|log| spawn_log_worker(environment, &services, log)).transpose()?;
         let core_worker = spawn_core_worker(&services, &set_tasks, core)?;
         let runtime = Self { core_worker, log_worker, set_tasks, services, keys };
         let [peer_address, api_address] =
             runtime.services.start_listening(environment)?.map(|it| it.map(display));
+        environment.directory.record_owner(&environment.disk, &runtime.keys.secret);
         let (set_number, height) = (committee.get_number(), reader.get_chain_state().header.height);
         match voting_index {
             Some(validator) => {
@@ -105,8 +113,12 @@ impl NodeRuntime {
                 store_log_committee(disk, directory, &committee)?;
                 services.log_queue.replace_key(next_key, &services.core)?;
                 // The log of a voting core has no state loss, so the set change need not wait for its read.
-                services.core.get_status().phase == Phase::Voting
-                    || !may_be_substitute(disk, &directory.path, &committee)
+                match services.core.get_status().phase {
+                    Phase::Voting => !is_last_vote_elsewhere(&directory.path)?,
+                    _ => {
+                        is_current_log(disk, &directory.path, &committee, next_key).unwrap_or(false)
+                    }
+                }
             } else {
                 self.log_worker = None;
                 replace_log_key(
@@ -150,7 +162,8 @@ impl NodeRuntime {
             if let Some((log, recovered)) = recover_core(environment, &committee, keys, reader)? {
                 environment.directory.guard.bind_directories(&environment.disk)?;
                 environment.directory.lock_subdirectories()?;
-                (self.log_worker, core) = (Some(spawn_log_worker(services, log)?), Some(recovered));
+                (self.log_worker, core) =
+                    (Some(spawn_log_worker(environment, services, log)?), Some(recovered));
             }
         }
 
@@ -295,9 +308,23 @@ fn publish_first_status(services: &Services, core: Option<&CoreThread>, committe
     });
 }
 
-fn spawn_log_worker(services: &Services, log: VoteLog) -> Result<Worker> {
+fn spawn_log_worker(
+    environment: &Environment,
+    services: &Services,
+    log: VoteLog,
+) -> Result<Worker> {
+    let Environment { directory, disk, monitor, .. } = environment;
+    let (disk, damage_log) = (disk.clone(), monitor.damage_reporter.log.clone());
+    let (guard, secret_file) = (directory.guard.clone(), directory.secret_file.clone());
+    // No vote depends on either file, and the next start repeats both writes.
+    let handle_first_vote = move || {
+        let result = record_vote(&disk, &guard.hint_files, &damage_log).map_err(Into::into);
+        if let Err(error) = result.and_then(|()| secret_file.drop_replaced_secrets(&disk)) {
+            tracing::warn!(error = format!("{error:#}"), "cannot record the current vote log");
+        }
+    };
     let (core, ledger_queue) = (services.core.clone(), services.ledger_queue.clone());
-    let run = |queue| run_log_thread(log, queue, core, ledger_queue);
+    let run = |queue| run_log_thread(log, queue, core, ledger_queue, handle_first_vote);
     Ok(services.spawner.spawn_worker(
         "vote-log",
         &services.log_queue,

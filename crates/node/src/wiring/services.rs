@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::Result;
 use kiravale_ledger::Ledger;
@@ -36,6 +37,7 @@ use crate::storage::log_thread::LogQueue;
 use crate::sync::catch_up::{CatchUp, CatchUpContext};
 use crate::sync::integrity::IntegrityContext;
 
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_BLOCKING_THREAD_COUNT: usize = 16;
 /// Without AVX-512 IFMA, this many verify as fast as the thread `ledger` builds blocks.
 const MAX_VERIFICATION_THREAD_COUNT: usize = 10;
@@ -119,6 +121,7 @@ impl Services {
             genesis: directory.genesis.clone(),
             guard: directory.guard.clone(),
             secret_file: directory.secret_file.clone(),
+            version_text: directory.version_text.clone(),
             is_log_upgraded: is_log_upgraded(&directory.path)?,
         };
         let integrity = Arc::new(IntegrityContext {
@@ -150,7 +153,7 @@ impl Services {
                 report_failure: environment.report_failure.clone(),
             },
             serving_height: ServingHeight::default(),
-            is_api_bound: Arc::default(),
+            is_api_bound: monitor.is_api_bound.clone(),
             workers: Vec::new(),
             membership,
             core,
@@ -208,7 +211,19 @@ impl Services {
                 _ = api_listeners.send(it)
             },
         );
-        self.api_runtime.block_on(async { Ok([peer.await?, api.await?]) })
+        // A name server can block the binding, and a stop must close the ledger.
+        let wait_for_stop = async {
+            loop {
+                environment.opening_gate.pass_gate()?;
+                tokio::time::sleep(STOP_POLL_INTERVAL).await;
+            }
+        };
+        self.api_runtime.block_on(async {
+            tokio::select! {
+                addresses = async { Ok([peer.await?, api.await?]) } => addresses,
+                error = wait_for_stop => error,
+            }
+        })
     }
 
     fn spawn_storage_threads(

@@ -195,7 +195,9 @@ fn start_with_a_wrong_key_and_no_vote_log_changes_no_file() {
     let log_path = cluster.get_path(SUBJECT).join(DataDirectory::VOTE_LOG_DIRECTORY);
     let saved_path = cluster.get_path(SUBJECT).with_file_name("saved-log");
     fs::rename(&log_path, &saved_path).unwrap();
-    run_cases(&mut cluster, vec![build_key_case(&SecretKey::generate())]);
+    let keys = [&SecretKey::generate(), &cluster.consortium.validator_keys[0]];
+    let cases = Vec::from(keys.map(build_key_case));
+    run_cases(&mut cluster, cases);
     fs::rename(saved_path, log_path).unwrap();
     assert_subject_votes_with_its_log(cluster);
 }

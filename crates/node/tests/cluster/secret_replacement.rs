@@ -4,11 +4,15 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kiravale_ledger::{Ledger, LedgerOptions, SEGMENT_DIRECTORY, StorageKey};
+use kiravale_ledger::{
+    Disk, Ledger, LedgerOptions, SEGMENT_DIRECTORY, StorageKey, store_committee,
+};
 use kiravale_node::{DataDirectory, NodeConfig, replace_storage_secret};
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::key_file::write_key_file;
 use kiravale_types::{
-    Batch, BatchHeader, BlockDraft, BlockInputs, Digest, Epoch, MemberId, Timestamp,
+    Batch, BatchHeader, BlockDraft, BlockInputs, Digest, Epoch, Height, MemberId, SecretKey,
+    Timestamp,
 };
 
 use crate::fixture::Cluster;
@@ -67,13 +71,16 @@ fn replacement_reports_and_stores_the_damage_of_a_ledger() {
         assert!(error.to_string().contains("found damage"), "{index}: {error:#}");
         assert!(path.join("damage.json").exists() && path.join("storage-secret").exists());
     }
+    let error =
+        replace_storage_secret(&cluster.get_path(0)).expect_err("the ledger is still short");
+    assert!(error.to_string().contains("found damage"), "{error:#}");
     replace_storage_secret(&cluster.get_path(3)).unwrap();
     assert!(!cluster.get_path(3).join("damage.json").exists());
 }
 
-#[test]
-fn replacement_after_a_power_loss_causes_no_damage_record() {
-    let mut cluster = create_stopped_cluster();
+/// Leaves validator 0 with one unsynced block, whose end a power loss has dropped.
+fn create_cluster_after_power_loss() -> Cluster {
+    let cluster = create_stopped_cluster();
     let (consortium, path) = (&cluster.consortium, cluster.get_path(0));
     let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
     fs::remove_dir_all(&ledger_path).unwrap();
@@ -87,7 +94,29 @@ fn replacement_after_a_power_loss_causes_no_damage_record() {
     let mut content = fs::read(&segment_path).unwrap();
     content[8192..].fill(0);
     fs::write(segment_path, content).unwrap();
+    cluster
+}
 
+#[test]
+fn rotation_after_a_power_loss_causes_no_damage_record() {
+    let mut cluster = create_cluster_after_power_loss();
+    let (consortium, path) = (&cluster.consortium, cluster.get_path(0));
+    let names = consortium.committee.get_validators().iter().map(|it| it.name.clone());
+    let mut members = Vec::from_iter(names.zip(consortium.validator_keys.clone()));
+    members[0].1 = SecretKey::generate();
+    let next_key_path = path.join(DataDirectory::NEXT_KEY_FILE);
+    write_key_file(&next_key_path, &members[0].1).unwrap();
+    let next_set = consortium.replace_validators(Height(100), members, None).0.committee;
+    store_committee(&Disk::default(), &path.join(DataDirectory::LEDGER_DIRECTORY), next_set)
+        .unwrap();
+    cluster.start_node(0);
+    assert!(!next_key_path.exists() && !path.join("damage.json").exists());
+}
+
+#[test]
+fn replacement_after_a_power_loss_causes_no_damage_record() {
+    let mut cluster = create_cluster_after_power_loss();
+    let path = cluster.get_path(0);
     assert_eq!(replace_storage_secret(&path).unwrap().entry_count, 0);
     cluster.start_node(0);
     assert!(!path.join("damage.json").exists());

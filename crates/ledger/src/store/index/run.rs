@@ -138,7 +138,9 @@ impl RunDirectory {
     }
 
     pub fn open_run(&self, descriptor: RunDescriptor, key: StorageKey) -> io::Result<Run> {
-        let [pages, filter] = self.open_files(&descriptor, &key, RecordFile::open_read_only)?;
+        let open_file =
+            |path: &Path, size| Ok(RecordFile::new(self.disk.open_read_only(path)?, path, size));
+        let [pages, filter] = self.open_files(&descriptor, &key, open_file)?;
         let bucket_count = descriptor.get_bucket_count();
         if (pages.count_records()?, filter.count_records()?)
             != (descriptor.page_count, bucket_count)
@@ -207,13 +209,13 @@ impl RunDirectory {
     }
 
     /// Returns one of `pass_count` passes, which share the calls of `handle_step`, in hash order.
-    fn merge_records<Record: RunRecord>(
+    pub(super) fn merge_records<'a, Record: RunRecord>(
         &self,
-        inputs: &[Arc<Run>],
+        inputs: impl IntoIterator<Item = &'a Arc<Run>>,
         pass_count: u64,
         mut handle_step: impl FnMut() -> io::Result<()>,
     ) -> io::Result<impl Iterator<Item = io::Result<(u64, Record)>>> {
-        let cursors = inputs.iter().map(|run| RunCursor::<Record>::new(run, &self.hasher));
+        let cursors = inputs.into_iter().map(|run| RunCursor::<Record>::new(run, &self.hasher));
         let mut cursors = cursors.collect::<io::Result<Vec<_>>>()?;
         cursors.retain(|cursor| !cursor.records.is_empty());
         let mut hashes: Vec<_> = cursors.iter().map(|cursor| cursor.records[0].0).collect();

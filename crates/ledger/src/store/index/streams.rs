@@ -38,6 +38,17 @@ impl RunDirectory {
         });
         self.write_records(id, RunKind::Streams(max_position.unwrap_or_default()), records)
     }
+
+    /// Returns the newest state of each stream in the runs of streams among `runs`.
+    pub fn iter_streams(
+        &self,
+        runs: &[Arc<Run>],
+        handle_step: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(StreamId, StreamState)>>> {
+        let runs = runs.iter().filter(|run| matches!(run.descriptor.kind, RunKind::Streams(_)));
+        let records = self.merge_records::<StreamRecord>(runs, 1, handle_step)?;
+        Ok(records.map(|record| record.map(|(_, record)| (record.0, decode_state(&record)))))
+    }
 }
 
 /// Returns the newest state of the stream `id` in `runs`, which are sorted by kind.

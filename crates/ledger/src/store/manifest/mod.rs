@@ -112,6 +112,14 @@ impl Manifest {
         self.statement = Some(Statement { head, ..Statement::new(committee, segment_bytes) });
     }
 
+    /// States that no writer has committed a block after the stored ones, which end at `certified_bytes`.
+    pub fn confirm_end(&mut self, certified_bytes: u64) {
+        if let Some(statement) = &mut self.statement {
+            statement.state = LedgerState::Open;
+            statement.durable_bytes.get_or_insert(certified_bytes);
+        }
+    }
+
     /// Nothing follows the end of a closed ledger. If the stream has more, at `stored_bytes`, the
     /// statement may be an older copy, so any of those bytes may have been synced.
     pub fn remove_exceeded_end(&mut self, stored_bytes: u64) {
@@ -165,6 +173,24 @@ impl Statement {
         append_checksum(&mut record, 0, 0);
         record
     }
+}
+
+/// Authenticates the manifest of the closed ledger in `directory` with `next_key`, if `key` does. Without its
+/// durable length, the next start could not tell a power loss from damage, and would forget a loss.
+pub fn replace_manifest_key(
+    directory: &Path,
+    committee: &Committee,
+    key: &StorageKey,
+    next_key: &StorageKey,
+) -> io::Result<()> {
+    if has_earlier_format(directory)? {
+        return Ok(());
+    }
+    let disk = Disk::default().pin_directories(&[directory]);
+    let Some(disk) = ignore_damage(disk)? else { return Ok(()) };
+    let manifest = Manifest::read_file(directory, committee, Some(key))?;
+    let options = LedgerOptions { key: next_key.clone(), disk, ..LedgerOptions::default() };
+    if manifest.is_authentic { manifest.write_file(directory, &options) } else { Ok(()) }
 }
 
 fn encode_slot(index: usize, content: &[u8]) -> Vec<u8> {

@@ -11,11 +11,13 @@ use parking_lot::Mutex;
 use super::{
     LedgerState, SLOT_BYTES, SLOT_COUNT, STATEMENT_OFFSET, Statement, encode_slot, write_slot,
 };
-use crate::file_system::has_content;
 use crate::store::certificates::StoredHead;
 use crate::store::layout::MANIFEST_FILE;
 use crate::store::shared::{Shared, SyncState};
 use crate::{Disk, DiskFile, open_regular_file};
+
+/// Returns whether the file at a path has exactly some bytes.
+type ContentCheck = fn(&Disk, &Path, &[u8]) -> io::Result<bool>;
 
 #[derive(Debug)]
 pub struct ManifestWriter {
@@ -94,15 +96,15 @@ impl ManifestWriter {
     }
 
     /// Returns whether `has_content` finds what was written. The caller holds `sync_lock`.
-    fn is_intact(&self, has_content: fn(&Path, &[u8]) -> io::Result<bool>) -> io::Result<bool> {
+    fn is_intact(&self, disk: &Disk, has_content: ContentCheck) -> io::Result<bool> {
         let earlier = self.content.lock().encode_file();
-        if has_content(&self.path, &earlier)? {
+        if has_content(disk, &self.path, &earlier)? {
             return Ok(true);
         }
         // Commits should not wait for the device, to which their dirty pages are written anyway.
         let content = self.content.lock();
         let current = content.encode_file();
-        Ok(current != earlier && has_cached_content(&self.path, &current)?)
+        Ok(current != earlier && has_cached_content(disk, &self.path, &current)?)
     }
 }
 
@@ -139,7 +141,7 @@ impl Shared {
 
     /// Rewrites the manifest, and returns its path, if the device holds anything else.
     pub fn restore_manifest(&self) -> io::Result<Option<PathBuf>> {
-        self.restore_manifest_with(&self.sync_lock.lock(), has_content)
+        self.restore_manifest_with(&self.sync_lock.lock(), Disk::has_content)
     }
 
     /// Rewrites the manifest if another program has changed it, or if the head has reached the
@@ -165,9 +167,9 @@ impl Shared {
     fn restore_manifest_with(
         &self,
         synced: &SyncState,
-        has_content: fn(&Path, &[u8]) -> io::Result<bool>,
+        has_content: ContentCheck,
     ) -> io::Result<Option<PathBuf>> {
-        if self.manifest.is_intact(has_content)? {
+        if self.manifest.is_intact(&self.options.disk, has_content)? {
             return Ok(None);
         }
         let statement = self.manifest.content.lock().statement.clone();
@@ -191,9 +193,9 @@ impl Shared {
     }
 }
 
-fn has_cached_content(path: &Path, content: &[u8]) -> io::Result<bool> {
+fn has_cached_content(disk: &Disk, path: &Path, content: &[u8]) -> io::Result<bool> {
     let compare_content = || {
-        let (file, mut bytes) = (Disk::default().open_read_only(path)?, vec![0; content.len()]);
+        let (file, mut bytes) = (disk.open_read_only(path)?, vec![0; content.len()]);
         file.read_at(&mut bytes, 0)?;
         Ok(bytes == content && file.get_length()? == content.len() as u64)
     };

@@ -7,10 +7,15 @@ use kiravale_ledger::{
     FileFault, FileOperation, Ledger, LedgerOptions, MAC_BYTES, StorageKey, is_ledger_of_key,
 };
 use kiravale_types::SecretKey;
+use kiravale_types::stream::StreamState;
 use memchr::memmem;
 
 use crate::damage_findings::CERTIFICATE_RECORD_BYTES;
+use crate::repair::repair_ledger;
+use crate::streams::Model;
 use crate::support::*;
+
+const STREAM_RECORD_BYTES: usize = 32 + StreamState::MAX_BYTES;
 
 #[test]
 fn replacement_beside_commits_and_checks_leaves_no_file_of_a_retired_key() {
@@ -60,7 +65,7 @@ fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
     // The client number, the id, the link hash and the position of a page's first record.
     for offset in [4, 8, 24, 32] {
         let directory = copy_directory(template.path());
-        forge_request_page(directory.path(), offset);
+        forge_page(directory.path(), "keys", 4 + 36 * 36, |page| page[offset] ^= 1);
         let (ledger, finding_count) = replace_key_and_reopen(directory.path());
         assert_eq!(finding_count, 1, "offset {offset}");
         assert_contents(&ledger, &blocks);
@@ -68,7 +73,6 @@ fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
 }
 
 #[test]
-#[should_panic(expected = "the forged key is registered")]
 fn registry_that_the_retired_key_has_forged_is_rebuilt() {
     let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
     let (path, forged_key) =
@@ -84,25 +88,74 @@ fn registry_that_the_retired_key_has_forged_is_rebuilt() {
         .derive_key("kiravale/ledger-checkpoint/v4", &())
         .append_mac(&mut bytes, 0, 0);
     fs::write(path, bytes).unwrap();
-    let state = replace_key_and_reopen(directory.path()).0.get_chain_state();
-    assert!(state.get_role(&forged_key).is_none(), "the forged key is registered");
+    let (ledger, finding_count) = replace_key_and_reopen(directory.path());
+    assert!(
+        ledger.get_chain_state().get_role(&forged_key).is_none(),
+        "the forged key is registered"
+    );
+    assert_eq!(finding_count, 1);
 }
 
-/// Flips a bit of the first page of a run, and recomputes its MAC with the nonce from the checkpoint.
-fn forge_request_page(directory: &Path, offset: usize) {
-    const PAGE_BYTES: usize = 4 + 36 * 36;
+#[test]
+fn stream_state_that_the_retired_key_has_forged_is_rebuilt() {
+    let (mut model, mut test) = (Model::default(), TestLedger::new(0));
+    model.commit_chains(&mut test, 1, 25);
+    let template = test.reopen_ledger().close_ledger().0;
+    // No edit; the number of records; the id, the version, the position and the writer of each.
+    let edits: [fn(&mut [u8]); 7] = [
+        |_| {},
+        |page| page[..4].fill(0),
+        |page| edit_stream_records(page, |record| record[0] ^= 1),
+        |page| edit_stream_records(page, |record| record[32] += 100),
+        |page| edit_stream_records(page, |record| record[32] -= 1),
+        |page| edit_stream_records(page, |record| record[40] ^= 1),
+        |page| edit_stream_records(page, |record| record[48] ^= 1),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let directory = copy_directory(template.path());
+        forge_page(directory.path(), "streams", 4 + 36 * STREAM_RECORD_BYTES, edit);
+        let (ledger, finding_count) = replace_key_and_reopen(directory.path());
+        assert_eq!(finding_count, u64::from(index > 0), "edit {index}");
+        model.compare_states(&ledger).unwrap();
+    }
+}
+
+#[test]
+fn replacement_waits_for_the_repair_of_damaged_blocks() {
+    let (source, test) = (TestLedger::new(60), TestLedger::new(60).reopen_ledger());
+    flip_stream_byte(test.directory.path(), 1000);
+    let (key, reader) = (StorageKey::generate(), test.ledger.get_reader());
+    test.ledger.get_syncer().replace_key(&key).unwrap();
+    while !reader.is_full_check_due() {
+        std::thread::yield_now();
+    }
+    assert!(!is_ledger_of_key(test.directory.path(), &key).unwrap());
+    repair_ledger(&test.ledger, &source);
+    let (directory, blocks) = test.close_ledger();
+    assert!(is_ledger_of_key(directory.path(), &key).unwrap());
+    assert_contents(&open_intact_ledger(directory.path(), &key), &blocks);
+}
+
+fn edit_stream_records(page: &mut [u8], edit: fn(&mut [u8])) {
+    let record_count = usize::from(page[0]);
+    page[4..].chunks_mut(STREAM_RECORD_BYTES).take(record_count).for_each(edit);
+}
+
+/// Edits the first page of the newest run with `extension`, and recomputes its MAC with the nonce from the
+/// checkpoint.
+fn forge_page(directory: &Path, extension: &str, page_bytes: usize, edit: impl FnOnce(&mut [u8])) {
     let paths = fs::read_dir(directory.join("index")).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.filter(|path| path.extension().is_some_and(|it| it == "keys")).min().unwrap();
+    let path = paths.filter(|it| it.extension().is_some_and(|it| it == extension)).max().unwrap();
     let (mut bytes, checkpoint) =
         (fs::read(&path).unwrap(), fs::read(directory.join("index/checkpoint")).unwrap());
-    let (page, secret) = (&mut bytes[..PAGE_BYTES + MAC_BYTES], build_options().key);
+    let (page, secret) = (&mut bytes[..page_bytes + MAC_BYTES], build_options().key);
     let nonces = checkpoint.windows(16).map(|nonce| <[u8; 16]>::try_from(nonce).unwrap());
     let mut keys =
-        nonces.map(|nonce| secret.derive_key("kiravale/request-index/v2", &(nonce, "keys")));
+        nonces.map(|nonce| secret.derive_key("kiravale/request-index/v2", &(nonce, extension)));
     let key = keys.find(|key| key.verify_mac(page, 0).is_some()).unwrap();
-    page[offset] ^= 1;
-    let mac = key.compute_mac(0, &[&page[..PAGE_BYTES]]);
-    page[PAGE_BYTES..].copy_from_slice(&mac);
+    edit(&mut page[..page_bytes]);
+    let mac = key.compute_mac(0, &[&page[..page_bytes]]);
+    page[page_bytes..].copy_from_slice(&mac);
     fs::write(path, bytes).unwrap();
 }
 

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use kiravale_ledger::{Disk, FileSystem};
+use kiravale_ledger::{Disk, check_ledger_id};
 use kiravale_network::socket;
 use kiravale_types::Timestamp;
 use rustix::fs::{Access, access};
@@ -15,10 +15,13 @@ use rustix::process::{Resource, getrlimit};
 
 use super::{Severity, Subject};
 use crate::DataDirectory;
+use crate::monitoring::bind_metrics_address;
 use crate::storage::damage_history::DamageHistory;
 use crate::storage::data_directory::{UNMOVED_KEY_ADVICE, read_next_key};
+use crate::storage::log_recovery::has_log_file;
 use crate::storage::volumes::{list_state_directories, measure_disk_spaces};
 use crate::wiring::listeners::bind_listeners;
+use crate::wiring::resources::check_stored_files;
 
 const DAMAGE_WARNING_HOURS: u64 = 30 * 24;
 const MIN_OPEN_FILE_COUNT: u64 = 16_384;
@@ -31,13 +34,21 @@ const SYNC_SAMPLE_COUNT: usize = 21;
 /// Each commit waits for one or two fsyncs.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
 
-/// The files have parsed. A stopped validator must also be able to bind its ports.
+/// The files have parsed. They must also pass the checks of a start, and a stopped validator must be able
+/// to bind its ports.
 pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, String)> {
     let Subject { directory, committee, key, own_index, is_key_unmoved } = subject;
     let DataDirectory { path, config, genesis, .. } = directory;
     if !directory.is_locked()? {
+        // Each stays bound, because two may be equal.
+        let _listener = config.metrics_listen_address.map(bind_metrics_address).transpose()?;
         bind_listeners(config, committee, key).await?;
     }
+    directory.read_storage_keys()?;
+    check_stored_files(&Disk::default(), directory)?;
+    let ledger_path = path.join(DataDirectory::LEDGER_DIRECTORY);
+    check_ledger_id(&ledger_path, committee)
+        .with_context(|| format!("cannot open {ledger_path:?}"))?;
     read_next_key(path)?;
     for path in list_state_directories(path) {
         access(&path, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK)
@@ -45,7 +56,6 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
     }
     let summary = format!("the files are valid; the ledger id is {}", genesis.compute_ledger_id());
     let public_address = config.metrics_listen_address.filter(|it| !it.ip().is_loopback());
-    let log_names = Disk::default().list_files(&path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
     let address_warning = public_address.map(|address| {
         format!("metrics_listen_address {address} is not loopback and needs no credential")
     });
@@ -60,7 +70,7 @@ pub(super) async fn check_configuration(subject: &Subject) -> Result<(Severity, 
             "this binary has the fault-injection feature, which is only for tests",
         ),
         (
-            !config.is_replica && !log_names.iter().any(|name| name.ends_with(".log")),
+            !config.is_replica && !has_log_file(path),
             "the vote log is missing, so the validator will rejoin before it votes",
         ),
         (config.pin_bft_mode, "pin_bft_mode holds the whole ledger in BFT mode"),
@@ -143,9 +153,11 @@ pub(super) fn check_sync_latency(data_path: &Path) -> Result<(Severity, String)>
     let mut paths = list_state_directories(data_path);
     // It is rebuilt from the ledger.
     paths.retain(|path| *path != data_path.join(DataDirectory::TRADE_INDEX_DIRECTORY));
-    for path in paths {
+    let key_paths =
+        [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE].map(|it| data_path.join(it));
+    for path in paths.into_iter().chain(key_paths.into_iter().filter(|path| path.exists())) {
         if crate::storage::volumes::is_volatile(&path)? {
-            let message = format!("{path:?} is on tmpfs, so a reboot loses its files");
+            let message = format!("{path:?} is on tmpfs, so a reboot loses its content");
             return Ok((Severity::Error, message));
         }
     }

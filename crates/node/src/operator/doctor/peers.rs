@@ -18,6 +18,7 @@ use crate::DataDirectory;
 use crate::api::{MAX_LEDGER_TIME_LEAD, check_readiness};
 use crate::common::clock::{MAX_STEP_MS, STEP_ADVICE};
 
+const NOT_RUNNING: &str = "it is not running";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const WARNING_CLOCK_OFFSET_MS: u64 = 1_000;
 /// Beyond it a validator counts as faulty (R5).
@@ -66,6 +67,8 @@ async fn check_validator_set(
     if let Some(index) = own_index.map(ValidatorIndex::as_usize) {
         let state = check_own_state(directory, index, &probes[index]);
         findings.push(Finding::new("validator", state));
+    } else if !directory.is_locked()? {
+        findings.push(Finding::new("validator", Ok((Severity::Warning, NOT_RUNNING.to_owned()))));
     }
     let running_index = own_index.map(ValidatorIndex::as_usize).filter(|&it| probes[it].is_ok());
 
@@ -155,7 +158,7 @@ fn check_own_state(
 ) -> Result<(Severity, String)> {
     let own_id = directory.compute_id()?;
     let status = match (directory.is_locked()?, probe) {
-        (false, Err(_)) => return Ok((Severity::Warning, "it is not running".to_owned())),
+        (false, Err(_)) => return Ok((Severity::Warning, NOT_RUNNING.to_owned())),
         (is_running, Ok(probe)) if !is_running || probe.status.directory_id != own_id => {
             bail!("its key answers from another data directory; never run a key twice")
         }

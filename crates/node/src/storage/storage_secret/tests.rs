@@ -11,6 +11,8 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::common::clock::{WallClock, store_held_step};
+use crate::storage::hint_files::HintFiles;
+use crate::storage::last_vote_log::record_vote;
 use crate::storage::log_recovery::replace_log_key;
 use crate::{NodeConfig, init_data_directory, replace_storage_secret};
 
@@ -359,4 +361,77 @@ fn start_with_the_retired_key_keeps_the_secret_file() {
     assert!(test.load_secret().unwrap_err().to_string().contains("belong to another key"));
     fs::write(&key_path, current_key).unwrap();
     assert_eq!(test.load_secret().unwrap(), secret);
+}
+
+/// Gives `test` a second intact log of `secret`, and returns the path of the one with the last vote.
+fn unmount_log_over_substitute(test: &PendingRotation, secret: &StorageKey) -> PathBuf {
+    let path = test.directory.path();
+    let [log_path, volume_path] = ["vote-log", "volume"].map(|name| path.join(name));
+    record_vote(&Disk::default(), &HintFiles::new(path), &Default::default()).unwrap();
+    fs::rename(&log_path, &volume_path).unwrap();
+    let mut log = VoteLog::create(Disk::default(), &log_path, secret).unwrap();
+    log.rotate([Record::State(StateRecord::Started(3)).encode()]).unwrap();
+    store_committee(&Disk::default(), &log_path, test.consortium.committee.clone()).unwrap();
+    volume_path
+}
+
+fn read_stored_secrets(test: &PendingRotation) -> Vec<StorageKey> {
+    let content = fs::read(test.directory.path().join(SECRET_FILE)).unwrap();
+    test.derive_next_secret().unwrap_keys(&content).unwrap()
+}
+
+#[test]
+fn hidden_log_of_the_same_key_does_not_complete_a_rotation() {
+    let test = PendingRotation::new(true);
+    let volume_path = unmount_log_over_substitute(&test, &test.first_secret);
+    // The second start finds the substitute converted.
+    assert_eq!(test.load_secret().unwrap(), test.load_secret().unwrap());
+    let log_path = volume_path.with_file_name("vote-log");
+    fs::remove_dir_all(&log_path).unwrap();
+    fs::rename(volume_path, log_path).unwrap();
+    let secret = test.load_secret().unwrap();
+    assert!(test.has_record_under(&secret));
+    assert_eq!(read_stored_secrets(&test), [secret]);
+}
+
+#[test]
+fn replacement_refuses_a_hidden_log_of_the_same_key() {
+    let test = PendingRotation::new(true);
+    let secret = test.load_secret().unwrap();
+    unmount_log_over_substitute(&test, &secret);
+    let error = replace_storage_secret(test.directory.path()).unwrap_err();
+    assert!(error.to_string().contains("another than that of the last vote"), "{error}");
+    assert_eq!(read_stored_secrets(&test), [secret]);
+}
+
+/// Anybody who can write to the directory can provide such a key, and a log of its secret.
+#[test]
+fn key_that_no_set_has_had_authenticates_only_an_empty_log() {
+    for (record_count, is_mounted) in [(0, true), (1, true), (1, false)] {
+        let (test, key) = (PendingRotation::new(false), SecretKey::generate());
+        let directory = tempfile::tempdir().unwrap();
+        let (path, TestConsortium { genesis, committee, validator_keys, .. }) =
+            (directory.path(), &test.consortium);
+        init_data_directory(path, genesis, &key, &NodeConfig::default()).unwrap();
+        let (log_path, volume_path) = (path.join("vote-log"), path.join("volume"));
+        let secret = StorageKey::new(&key, committee.get_ledger_id());
+        let (mut log, _) = VoteLog::open(Disk::default(), &log_path, &secret).unwrap();
+        log.rotate(vec![Record::State(StateRecord::Started(7)).encode(); record_count]).unwrap();
+        drop(log);
+        write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), &validator_keys[0]).unwrap();
+        let load_secret =
+            || DataDirectory::open(path).unwrap().load_keys(committee).unwrap().storage;
+        if !is_mounted {
+            fs::rename(&log_path, &volume_path).unwrap();
+            load_secret();
+            fs::rename(&volume_path, &log_path).unwrap();
+        }
+        assert_eq!(load_secret(), test.derive_next_secret());
+        assert!(!path.join(DataDirectory::NEXT_KEY_FILE).exists());
+        let (_, recovery) = VoteLog::open(Disk::default(), &log_path, &load_secret()).unwrap();
+        match recovery {
+            Recovery::Records(records) => assert!(records.is_empty() && record_count == 0),
+            Recovery::Lost(reason) => assert!(record_count > 0, "{reason}"),
+        }
+    }
 }
