@@ -16,7 +16,7 @@ The reader names the member in its call. A field in the response would have chan
 A proof as a list of certificates has 3.5 KB per approval with 31 validators, and 8 KB with 100, where 67 approvals exceed an entry. So its entries share one head, which also
 bounds the signatures that a block verifies. A key that an earlier release registered can have proofs for two members (K40), so blocks also compare the proof with the registry.
 
-**Remains.** A reader with no proof of its key's member asks the same validator for one. A liar that withholds it gets the query by key. The f + 1 answers still reveal the record.
+A reader with no proof of its key's member first gets one from any validator. So a liar cannot obtain the query by key by withholding that proof.
 
 ## K13a: a replica's false receipt
 

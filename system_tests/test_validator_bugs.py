@@ -13,7 +13,6 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from system_tests.expected_failures import mark_open_bug, require_promise
-from system_tests.faulty_api import edit_responses
 from system_tests.support import SDK_PYTHON, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_set_changes import get_set_number, move_validator, rotate_last_key
 
@@ -235,52 +234,3 @@ def test_no_connection_thread_reads_the_request_index_from_disk(new_devnet: Devn
             devnet.run_script(submit_uuid_v4)
             reads = find_blocking_reads()
             require_promise(not reads, f"a connection thread reads the request index: {reads}")
-
-
-@mark_open_bug("K132")
-def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
-    new_devnet: Devnet,
-) -> None:
-    devnet = new_devnet
-    request_id = devnet.submit_record("LC-1", "x")["entry"]["request"]["envelope"]["request_id"]
-    reader_key = bytes.fromhex(devnet.run_json_command("keygen", "reader.key")["public_key"])
-    devnet.run_script(
-        f"kiravale governance --key {devnet.get_governance_key(0)} register-client reader.key"
-    )
-    for validator in range(4):
-        devnet.wait_until_voting(validator)
-    devnet.inject_faults(0, sends_false_replies=True)
-    program = f"""
-evidence = []
-config = ClientConfig(home_member="member-0", on_evidence=evidence.append)
-with Client(consortium, signer, config) as client:
-    assert client.get_outcome(uuid.UUID("{request_id}"))
-print(len(evidence))
-"""
-
-    def has_evidence_after_lookup(is_proof_withheld: bool) -> bool:
-        is_lookup_received = threading.Event()
-
-        def withhold_member_proof(request_bytes: bytes, response: bytes) -> bytes:
-            if bytes.fromhex(request_id.replace("-", "")) in request_bytes:
-                is_lookup_received.set()
-                # A repeated look-up can name the member. Its denial would be evidence.
-                return b"" if is_proof_withheld and b"member-0" in request_bytes else response
-            if is_proof_withheld and reader_key in response:
-                # After gRPC's length prefix, the tag of `entries` becomes that of an unknown field.
-                return re.sub(rb"(?s)(\0\0\0[^\0].)\x0a", rb"\1z", response, count=1)
-            return response
-
-        def delay_response(_: bytes, response: bytes) -> bytes:
-            is_lookup_received.wait(TIMEOUT_S)
-            return response
-
-        editors = {0: withhold_member_proof, 1: delay_response, 2: delay_response}
-        with edit_responses(devnet, editors | {3: delay_response}) as option:
-            genesis = option.replace("--genesis", "KIRAVALE_GENESIS")
-            return run_sdk_program(devnet, program, genesis, "KIRAVALE_KEY=reader.key") != "0"
-
-    has_evidence = has_evidence_after_lookup(is_proof_withheld=True)
-    # The same denial is evidence if the validator serves the proof.
-    wait_until(lambda: has_evidence or has_evidence_after_lookup(is_proof_withheld=False))
-    require_promise(has_evidence, "the denial yields no evidence")

@@ -12,7 +12,7 @@ import sys
 import tempfile
 import threading
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self
@@ -67,6 +67,10 @@ async def pass_message(_call: Call, _message: Any) -> None:
     pass
 
 
+async def frame_message(data: bytes) -> AsyncIterator[bytes]:
+    yield len(data).to_bytes(5) + data
+
+
 async def wait_forever() -> None:
     await asyncio.Event().wait()
 
@@ -79,6 +83,10 @@ class Interceptor:
         self.genesis_path = self._directory / "genesis.json"
         self.alter_request: Hook = pass_message
         self.alter_response: Hook = pass_message
+        #: Yields the bytes of a response, with gRPC's length prefix.
+        self.frame_response: Callable[[Call, bytes], AsyncIterator[bytes]] = lambda _, data: (
+            frame_message(data)
+        )
         self.calls: list[Call] = []
         self.altered_message_count = 0
         self._is_ready, self._is_stopped = threading.Event(), threading.Event()
@@ -191,7 +199,12 @@ class Interceptor:
                             data = await self._run_hook(
                                 call, message_type, buffer[5:end], source.is_server
                             )
-                            await sink.send_data(stream_id, len(data).to_bytes(5) + data)
+                            async for chunk in (
+                                self.frame_response(call, data)
+                                if source.is_server
+                                else frame_message(data)
+                            ):
+                                await sink.send_data(stream_id, chunk)
                         buffer = buffer[end:]
                     if event.stream_ended:
                         sink.connection.end_stream(stream_id)
@@ -258,6 +271,8 @@ class _Peer(asyncio.Protocol):
 
     async def send_data(self, stream_id: int, data: bytes) -> None:
         while data:
+            if self._transport.is_closing():
+                raise ResetCallError
             if length := min(self.connection.local_flow_control_window(stream_id), 16 << 10):
                 self.connection.send_data(stream_id, data[:length])
                 self.flush_frames()

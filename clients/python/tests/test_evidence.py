@@ -1,6 +1,7 @@
 """Both SDKs convict a validator of the same lies, before and after its flag is cleared."""
 
 import json
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,17 @@ import pytest
 
 from devnet import TIMEOUT_S, Devnet, wait_until
 from interceptor import Call, Interceptor
-from kiravale import CertifiedHead, Client, ClientConfig, Entry, EntryKind, Evidence, Record, Signer
+from kiravale import (
+    CertifiedHead,
+    Client,
+    ClientConfig,
+    Consortium,
+    Entry,
+    EntryKind,
+    Evidence,
+    Record,
+    Signer,
+)
 from kiravale.crypto import build_statement
 from kiravale.encoding import decode_binary, encode_binary
 from kiravale.receipt import RECEIPT_TAG, MemberRequestQuery, Receipt, RequestQuery, SearchContent
@@ -191,3 +202,42 @@ def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> Non
             client.get_latest_head(TIMEOUT_S)
             client.get_outcome(record.request_id)
         assert found_evidence
+
+
+def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
+    tmp_path: Path,
+) -> None:
+    record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
+    with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
+        signer = devnet.register_key(tmp_path / "reader.key")
+        submit_to_all_ledgers(devnet, record)
+        devnet.inject_faults(0, {"sends_false_replies": True})
+
+        async def withhold_member_proof(call: Call, response: Any) -> None:
+            if (call.validator_index, call.method) == (0, "GetMemberProof"):
+                response.Clear()
+
+        def has_denial() -> bool:
+            responses = (it for call in proxy.list_calls("GetOutcome") for it in call.responses)
+            return any(response.HasField("absent_at_head") for response in responses)
+
+        def is_fault_active() -> bool:
+            command = f"kiravale get --request-id {record.request_id} --validator 0"
+            return subprocess.call(command.split(), env=devnet.build_environment()) != 0
+
+        wait_until(is_fault_active)
+        proxy.alter_response = withhold_member_proof
+        proxy.reset_calls(
+            lambda call: (
+                call.method == "GetOutcome" and call.validator_index > 0 and not has_denial()
+            )
+        )
+        found_evidence: list[Evidence] = []
+        config = ClientConfig(
+            home_member="member-0", response_timeout_s=TIMEOUT_S, on_evidence=found_evidence.append
+        )
+        with Client(Consortium.read_files(proxy.genesis_path), signer, config) as client:
+            assert client.get_outcome(record.request_id, timeout_s=TIMEOUT_S)
+            assert has_denial()
+            wait_until(lambda: bool(found_evidence))
+        assert {it.verify(devnet.read_consortium()) for it in found_evidence} == {"member-0"}

@@ -45,7 +45,8 @@ struct Follower {
     /// The last of their results.
     reference_head: Option<Arc<CertifiedHead>>,
     progressed_at: Instant,
-    is_first_poll: bool,
+    /// Set by a full range, and cleared by the next poll.
+    is_source_first: bool,
     /// The sources that have failed since the last response.
     failure_count: usize,
     /// When the first of them failed for lack of a token.
@@ -90,7 +91,7 @@ impl Reader {
             queried_at: Instant::now(),
             reference_head: None,
             progressed_at: Instant::now(),
-            is_first_poll: true,
+            is_source_first: false,
             failure_count: 0,
             signer_failed_at: None,
             filter,
@@ -120,7 +121,6 @@ impl Follower {
         {
             self.open_source(&replica);
         }
-        self.is_first_poll = true;
         let mut check_at = Instant::now() + FOLLOW_CHECK_INTERVAL;
         loop {
             if self.queried_at.elapsed() >= BUSY_CHECK_INTERVAL {
@@ -158,8 +158,9 @@ impl Follower {
                 self.compare_head(&client, head);
             }
         }
-        // A source that has a range ready is fast enough for the consumer.
-        if std::mem::take(&mut self.is_first_poll)
+        // A source that has full ranges ready is fast enough for the consumer. Short ones can always be
+        // ready, because the consumer has a cost for each.
+        if std::mem::take(&mut self.is_source_first)
             && let Poll::Ready(result) = self.source.poll_range(context)
         {
             return Poll::Ready(Event::Source(result));
@@ -272,6 +273,7 @@ impl Follower {
         }
         (self.height, self.progressed_at) = (self.height.max(height), Instant::now());
         self.next_position = range.proof.as_ref().map(|it| it.end).or(self.next_position);
+        self.is_source_first = range.is_full();
         Ok(Some(range))
     }
 }

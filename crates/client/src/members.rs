@@ -12,7 +12,7 @@ use kiravale_types::{
 };
 
 use crate::governance::{build_stub, merge_lists};
-use crate::reads::get_height;
+use crate::reads::{Reader, get_height, read_at_height};
 use crate::tasks::run_in_task;
 use crate::{Client, Error, RequestOutcome, ValidatorClient};
 
@@ -27,25 +27,20 @@ impl Client {
 
     /// Returns `None` if f + 1 validators, which may lag, know no member of `key`.
     async fn find_known_member(&self, key: PublicKey) -> Result<Option<String>, Error> {
+        self.find_member_at_height(key, Height(0)).await
+    }
+
+    /// Like [`Self::find_known_member`], but those validators must have the block at `height`.
+    async fn find_member_at_height(
+        &self,
+        key: PublicKey,
+        height: Height,
+    ) -> Result<Option<String>, Error> {
         if let Some(member) = self.get_consortium().find_member(&key) {
             return Ok(Some(member));
         }
-        run_in_task(self.clone().query_member(key)).await
-    }
-
-    async fn query_member(self, key: PublicKey) -> Result<Option<String>, Error> {
-        let reader = self.get_reader();
-        let read = |client: ValidatorClient| async move {
-            let member = client.fetch_member(key, true).await?;
-            if member.is_some() || reader.get_min_height() == Height(0) {
-                return Ok(member);
-            }
-            // The response has no head, so a denial counts only after one that is recent enough.
-            let read_head = |client: ValidatorClient| async move { client.get_head().await };
-            reader.read_at_min_height(client.clone(), read_head, get_height).await?;
-            client.fetch_member(key, true).await
-        };
-        reader.read_until_proven(read, Option::is_some).await
+        let reader = self.get_reader().clone();
+        run_in_task(async move { reader.query_member(key, height).await }).await
     }
 
     /// Fetches the proofs that [`crate::Consortium::find_member`] needs for the signers of `entries`.
@@ -54,8 +49,8 @@ impl Client {
         entries: impl IntoIterator<Item = &'a Entry>,
     ) -> BoxFuture<'_, Result<(), Error>> {
         let consortium = self.get_consortium();
-        let signers =
-            entries.into_iter().map(|it| (it.request.get_client(), it.request.get_envelope_kind()));
+        let signers = (entries.into_iter())
+            .map(|it| (it.request.get_client(), (it.request.get_envelope_kind(), it.height)));
         let mut keys: BTreeMap<_, _> = signers.collect();
         keys.retain(|key, _| consortium.find_member(key).is_none());
         Box::pin(async move {
@@ -65,9 +60,11 @@ impl Client {
             let client = self.clone();
             run_in_task(async move {
                 let _guard = client.get_consortium().member_fetch_lock.lock().await;
-                read_concurrently(keys, |(key, kind)| client.fetch_signer(key, kind))
-                    .await
-                    .map(drop)
+                read_concurrently(keys, |(key, (kind, height))| {
+                    client.fetch_signer(key, kind, height)
+                })
+                .await
+                .map(drop)
             })
             .await
         })
@@ -143,7 +140,16 @@ impl Client {
     }
 
     /// The signer of a record has a member, so a validator that knows none is behind or faulty.
-    async fn fetch_signer(&self, key: PublicKey, kind: EntryKind) -> Result<(), Error> {
+    async fn fetch_signer(
+        &self,
+        key: PublicKey,
+        kind: EntryKind,
+        height: Height,
+    ) -> Result<(), Error> {
+        // An auditor also signs governance entries, so a denial counts from a validator that has the entry.
+        if kind == EntryKind::Governance {
+            return self.find_member_at_height(key, height).await.map(drop);
+        }
         if kind.is_system() {
             return self.find_known_member(key).await.map(drop);
         }
@@ -179,6 +185,42 @@ impl Client {
         }
         // Release 0.1.0 may have recorded the id under each key.
         Ok(read_concurrently(clients, look_up).await?.into_iter().flatten().collect())
+    }
+}
+
+impl Reader {
+    /// Makes the consortium know the member of `key`, if it has one. A look-up can then name it to every
+    /// validator, whereas one that withholds the proof could sign a true denial by key alone.
+    pub(crate) async fn resolve_member(
+        &self,
+        key: PublicKey,
+        has_retries: bool,
+    ) -> Result<(), Error> {
+        let consortium = &self.pool.identity.consortium;
+        if consortium.get_initial_role(&key).is_some() || consortium.find_member(&key).is_some() {
+            return Ok(());
+        }
+        let read = |client: ValidatorClient| async move { client.fetch_member(key, true).await };
+        match has_retries {
+            true => self.read_until_proven(read, Option::is_some).await.map(drop),
+            false => self.call_until_proven(read, Option::is_some).await.map(drop),
+        }
+    }
+
+    /// Returns `None` if f + 1 validators know no member of `key` at `height` and at the last linearizable read.
+    async fn query_member(&self, key: PublicKey, height: Height) -> Result<Option<String>, Error> {
+        let read = |client: ValidatorClient| async move {
+            let member = client.fetch_member(key, true).await?;
+            let min_height = height.max(self.get_min_height());
+            if member.is_some() || min_height == Height(0) {
+                return Ok(member);
+            }
+            // The response has no head, so a denial counts only after one that is recent enough.
+            let read_head = |client: ValidatorClient| async move { client.get_head().await };
+            read_at_height(min_height, client.clone(), read_head, get_height).await?;
+            client.fetch_member(key, true).await
+        };
+        self.read_until_proven(read, Option::is_some).await
     }
 }
 

@@ -243,23 +243,14 @@ impl Reader {
         *preferred_at = (Instant::now() + backoff).max(*preferred_at);
     }
 
-    /// Repeats `read` at one validator until `get_head_height` of its result is at least that of
-    /// the last linearizable read.
+    /// Like [`read_at_height`], with the height of the last linearizable read.
     pub async fn read_at_min_height<T, F: Future<Output = Result<T, Error>>>(
         &self,
         client: ValidatorClient,
         read: impl Fn(ValidatorClient) -> F,
         get_head_height: impl Fn(&T) -> Height,
     ) -> Result<T, Error> {
-        let min_height = self.get_min_height();
-        for _ in 0..MAX_LAG_RETRY_COUNT {
-            let result = read(client.clone()).await?;
-            if get_head_height(&result) >= min_height {
-                return Ok(result);
-            }
-            sleep(LAG_RETRY_DELAY).await;
-        }
-        Err(Error::new_unavailable(client.get_validator(), format!("head is below {min_height}")))
+        read_at_height(self.get_min_height(), client, read, get_head_height).await
     }
 
     pub async fn get_entry(
@@ -365,6 +356,7 @@ impl Reader {
         expires_at: Option<Timestamp>,
         is_head_confirmed: bool,
     ) -> Result<RequestOutcome, Error> {
+        Box::pin(self.resolve_member(key.client, expires_at.is_none())).await?;
         let receipts = &SearchReceipts::default();
         let query = |client: ValidatorClient| async move {
             let (outcome, receipt) = client.query_outcome(key, expires_at).await?;
@@ -422,6 +414,23 @@ impl Reader {
         });
         validators
     }
+}
+
+/// Repeats `read` at one validator until `get_head_height` of its result is at least `min_height`.
+pub(crate) async fn read_at_height<T, F: Future<Output = Result<T, Error>>>(
+    min_height: Height,
+    client: ValidatorClient,
+    read: impl Fn(ValidatorClient) -> F,
+    get_head_height: impl Fn(&T) -> Height,
+) -> Result<T, Error> {
+    for _ in 0..MAX_LAG_RETRY_COUNT {
+        let result = read(client.clone()).await?;
+        if get_head_height(&result) >= min_height {
+            return Ok(result);
+        }
+        sleep(LAG_RETRY_DELAY).await;
+    }
+    Err(Error::new_unavailable(client.get_validator(), format!("head is below {min_height}")))
 }
 
 pub(crate) fn get_height(head: &Option<Arc<CertifiedHead>>) -> Height {

@@ -22,6 +22,8 @@ use crate::{Error, ValidatorClient};
 const MAX_ALTERNATIVE_COUNT: usize = 8;
 /// An honest range ends early when its next entry, of up to 258 KiB, would take it above 1 MiB.
 const MIN_FULL_RANGE_BYTES: usize = 512 << 10;
+/// The usual size of an entry without its payload.
+const ENVELOPE_BYTES: usize = 230;
 /// One hash per bit of a position.
 const MAX_PATH_BYTES: usize = u64::BITS as usize * size_of::<Digest>();
 
@@ -75,6 +77,13 @@ impl EntryRange {
         let byte_count: usize = self.entries.iter().map(|it| it.request.as_bytes().len()).sum();
         (self.entries.len() as u64) < available_count.min(max_count.into())
             && byte_count < MIN_FULL_RANGE_BYTES
+    }
+
+    /// Returns whether this is about as large as a server's ranges are for a reader that is far behind.
+    pub(crate) fn is_full(&self) -> bool {
+        let count = self.proof.as_ref().map_or(0, |proof| proof.end.0 - proof.start.0) as usize;
+        let byte_count: usize = self.entries.iter().map(|it| it.request.as_bytes().len()).sum();
+        byte_count + (count - self.entries.len()) * ENVELOPE_BYTES >= MIN_FULL_RANGE_BYTES
     }
 }
 

@@ -1,6 +1,6 @@
-//! How long `audit compare` repeats a read that the read budget refuses.
+//! How long `audit compare` repeats a read that the read budget refuses, or receives one response.
 //!
-//! A faulty validator can refuse without cause. So a long wait counts only while f + 1 validators
+//! A faulty validator can refuse or trickle without cause. So a long wait counts only while f + 1 validators
 //! cause a comparable one.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 
-const MAX_WAIT: Duration = Duration::from_secs(300);
 const STRAGGLER_WAIT_FACTOR: u32 = 3;
 
 pub struct BudgetWaits {
@@ -17,14 +16,15 @@ pub struct BudgetWaits {
     durations: Mutex<BTreeMap<ValidatorIndex, Duration>>,
     fault_limit: usize,
     min_timeout: Duration,
+    max_wait: Duration,
 }
 
 impl BudgetWaits {
-    pub fn new(fault_limit: usize, min_timeout: Duration) -> Self {
-        Self { durations: Mutex::default(), fault_limit, min_timeout }
+    pub fn new(fault_limit: usize, min_timeout: Duration, max_wait: Duration) -> Self {
+        Self { durations: Mutex::default(), fault_limit, min_timeout, max_wait }
     }
 
-    /// Records that `validator` has refused one read for `duration`, and returns whether to repeat it.
+    /// Records that `validator` has delayed one read for `duration`, and returns whether to wait longer.
     pub fn record_wait(&self, validator: ValidatorIndex, duration: Duration) -> bool {
         let mut durations = self.durations.lock().expect("no holder panics");
         let longest = durations.entry(validator).or_default();
@@ -32,7 +32,7 @@ impl BudgetWaits {
         let mut sorted: Vec<_> = durations.values().copied().collect();
         sorted.sort_unstable();
         let confirmed = sorted.into_iter().nth_back(self.fault_limit).unwrap_or_default();
-        duration < (STRAGGLER_WAIT_FACTOR * confirmed).min(MAX_WAIT).max(self.min_timeout)
+        duration < (STRAGGLER_WAIT_FACTOR * confirmed).min(self.max_wait).max(self.min_timeout)
     }
 }
 
@@ -42,7 +42,7 @@ mod tests {
 
     #[test]
     fn only_refusals_of_a_weak_quorum_extend_the_wait() {
-        let waits = BudgetWaits::new(1, Duration::from_secs(30));
+        let waits = BudgetWaits::new(1, Duration::from_secs(30), Duration::from_secs(300));
         let record_wait = |index, duration_s| {
             waits.record_wait(ValidatorIndex(index), Duration::from_secs(duration_s))
         };

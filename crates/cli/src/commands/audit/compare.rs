@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ use crate::signals::StopSignals;
 const MAX_ATTEMPT_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const BUDGET_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_BUDGET_WAIT: Duration = Duration::from_secs(300);
+const RESPONSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Concurrent reads from validators that have failed. On a slow link, reads from all of them at once
 /// can each fall below the rate that extends a timeout.
 const MAX_LIMITED_READ_COUNT: usize = 4;
@@ -61,6 +64,9 @@ struct MemberReader<'a> {
     has_failed: AtomicBool,
     limited_read_permits: &'a Semaphore,
     budget_waits: &'a BudgetWaits,
+    response_waits: &'a BudgetWaits,
+    /// Set once a response has exceeded the limit of `response_waits`. No attempt follows.
+    has_timed_out: AtomicBool,
 }
 
 /// How far one validator serves certified history, and why not further.
@@ -138,10 +144,11 @@ async fn scan_newest_set(
         let validators =
             validators.filter(|&it| connection.validator.is_none_or(|only| only == it));
         let fault_limit = connection.validator.map_or(committee.get_fault_limit(), |_| 0);
-        let budget_waits = &BudgetWaits::new(fault_limit, connection.timeout);
+        let budget_waits = &BudgetWaits::new(fault_limit, connection.timeout, MAX_BUDGET_WAIT);
+        let response_waits = &BudgetWaits::new(fault_limit, connection.timeout, Duration::MAX);
         let create_reader = |validator: ValidatorIndex| {
             let member = &committee.get_validators()[validator.as_usize()].name;
-            let (connection, has_failed) = Default::default();
+            let (connection, has_failed, has_timed_out) = Default::default();
             MemberReader {
                 client,
                 member,
@@ -150,6 +157,8 @@ async fn scan_newest_set(
                 has_failed,
                 limited_read_permits,
                 budget_waits,
+                response_waits,
+                has_timed_out,
             }
         };
         let validators: Vec<_> = validators.map(create_reader).collect();
@@ -297,6 +306,9 @@ impl MemberReader<'_> {
             {
                 return result;
             }
+            if self.has_timed_out.load(Ordering::Relaxed) {
+                return result;
+            }
             self.has_failed.store(true, Ordering::Relaxed);
             // Closing the socket discards the rest of a response that has timed out.
             *self.connection.lock().expect("no holder panics") = None;
@@ -319,13 +331,37 @@ impl MemberReader<'_> {
             let index = self.find_index()?;
             let client = self.client.select_validator(index);
             *self.connection.lock().expect("no holder panics") = Some(client.clone());
-            let result = client.read_range(Position(position), max_count).await;
+            let result =
+                self.limit_response(client.read_range(Position(position), max_count)).await;
             if result.as_ref().is_err_and(Error::is_over_budget)
                 && self.budget_waits.record_wait(self.validator, started_at.elapsed())
             {
                 tokio::time::sleep(BUDGET_RETRY_DELAY).await;
             } else if self.find_index()? == index {
                 return result;
+            }
+        }
+    }
+
+    /// The SDK waits for as long as a response keeps arriving, which one validator can use for minutes.
+    async fn limit_response(
+        &self,
+        response: impl Future<Output = Result<EntryRange, Error>>,
+    ) -> Result<EntryRange, Error> {
+        let (started_at, mut response) = (Instant::now(), pin!(response));
+        loop {
+            let result = tokio::time::timeout(RESPONSE_CHECK_INTERVAL, &mut response).await;
+            let duration = started_at.elapsed();
+            match (result, self.response_waits.record_wait(self.validator, duration)) {
+                (Ok(result), _) => return result,
+                (Err(_), true) => {}
+                (Err(_), false) => {
+                    self.has_timed_out.store(true, Ordering::Relaxed);
+                    // Closing the socket discards the rest of the response.
+                    *self.connection.lock().expect("no holder panics") = None;
+                    let message = format!("timeout after {} s", duration.as_secs());
+                    return Err(Error::Unavailable { validator: self.validator, message });
+                }
             }
         }
     }

@@ -8,8 +8,8 @@ use kiravale_client::{Client, ClientConfig, Consortium, Error, OutageEvent, Reco
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry, ProvenKey};
 use kiravale_types::{
-    Addresses, CommitCertificate, EntryKind, Height, Position, Request, RequestKey, SecretKey,
-    ValidatorIndex,
+    Addresses, CommitCertificate, EntryKind, Height, Position, Request, RequestContent, RequestKey,
+    SecretKey, ValidatorIndex,
 };
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
@@ -109,6 +109,21 @@ async fn a_short_range_is_returned_only_if_no_server_has_a_longer_one() {
     assert_eq!(read_entry_count().await, 1);
 }
 
+/// The consumer is so slow that the source always has its next range ready.
+#[tokio::test]
+async fn a_follower_leaves_a_source_of_short_ranges() {
+    let cluster = Cluster::start().await;
+    cluster.submit_records(&cluster.create_client(1), 1000).await;
+    *cluster.validators[0].tampering.lock() = Some(Tampering::ShortPage);
+    let mut ranges = create_reader(&cluster, true).follow(Some(Position(0)));
+    wait_for(async {
+        while ranges.try_next().await.unwrap().unwrap().entries.len() == 1 {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
 /// A governance key has request ids of its own, so such a record cannot cancel its entry.
 #[tokio::test]
 async fn a_client_keys_record_is_no_outcome_of_a_governance_key() {
@@ -155,6 +170,21 @@ async fn the_signer_of_a_rejection_must_have_a_member() {
     let config = ClientConfig { read_retry_period: Duration::ZERO, ..build_config() };
     let client = lagging.create_configured_client(&lagging.fixture.client_keys[0], config);
     let result = wait_for(client.fetch_members([&rejection.entry])).await;
+    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
+}
+
+/// A governance key may have no member, which only a validator that has the entry can tell.
+#[tokio::test]
+async fn a_lagging_validator_does_not_deny_the_member_of_a_governance_key() {
+    let (cluster, key) = (Cluster::start().await, SecretKey::from_seed([9; 32]));
+    let content = TestConsortium::build_content(1, &GovernanceEntry::Cancel.encode());
+    let content =
+        RequestContent { kind: EntryKind::Governance, trade_id: String::new(), ..content };
+    let request = Request::sign(*cluster.consortium.get_ledger_id(), &key, &content).unwrap();
+    let entry = cluster.fixture.certify_single_entry(Height(1000), request).entry;
+    let config = ClientConfig { read_retry_period: Duration::ZERO, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let result = wait_for(client.fetch_members([&entry])).await;
     assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
 }
 

@@ -60,7 +60,7 @@ pub enum Tampering {
     InitialHead,
     /// Signs a stream's page without its second record, and another trade's records as a timeline.
     MalformedSearch,
-    /// Serves one entry per range and per page of a stream.
+    /// Serves one entry per range, also of a `Follow` stream, and per page of a stream.
     ShortPage,
 }
 
@@ -249,6 +249,24 @@ impl Ledger for LyingService {
         let tampering = self.get_tampering();
         if tampering == Some(Tampering::Withholding) {
             return Ok(Response::new(futures::stream::pending().boxed()));
+        }
+        if let (Some(Tampering::ShortPage), Some(start)) =
+            (tampering, call.get_ref().start_position)
+        {
+            let (metadata, extensions, message) = call.into_parts();
+            let service = Arc::new(GrpcService(self.honest.0.clone()));
+            let ranges = futures::stream::iter(start..).then(move |start_position| {
+                let (recent_head, service) = (message.recent_head.clone(), service.clone());
+                let message = v1::ReadRangeRequest {
+                    start_position,
+                    max_count: 1,
+                    recent_head,
+                    allow_stale: true,
+                };
+                let call = Request::from_parts(metadata.clone(), extensions.clone(), message);
+                async move { service.read_range(call).await.map(Response::into_inner) }
+            });
+            return Ok(Response::new(ranges.boxed()));
         }
         if tampering == Some(Tampering::Filter) {
             call.get_mut().filter.get_or_insert_default().clients = Some(Bytes::new());

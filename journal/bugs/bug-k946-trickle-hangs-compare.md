@@ -1,0 +1,13 @@
+# K946: a trickled response hangs `audit compare`
+
+**Found by.** The model-made `clients/python/tests/test_faulty_server.py`, at its first run.
+
+**Symptom.** With `--timeout-s 10`, one validator that sent a padded response at 16 KiB/s kept the command from printing anything for over 120 s.
+
+**Cause.** The SDK extends a call while its response arrives. Other reads hedge such a call, but this command needs each validator's own answer.
+
+**Fix.** One response may take `--timeout-s`, or three times as long as f + 1 validators need, as for refusals by the read budget. The validator then counts as not answering.
+
+**Test.** `test_every_read_returns_the_true_result[TricklingServer]`. It fails without the fix.
+
+**Cost.** Up to f honest validators behind much slower links than the others need a higher `--timeout-s`, or `--validator`.
