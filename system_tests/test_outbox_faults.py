@@ -5,6 +5,7 @@ KIRAVALE_OUTBOX_ROWS sets the scale of the last test.
 
 import json
 import os
+import re
 import select
 import socket
 import subprocess
@@ -232,6 +233,21 @@ def test_the_relay_leaves_a_server_that_is_no_gateway(connectors: Connectors) ->
     connectors.insert_row("A", "large")
     connectors.start_relay(start_foreign_server(connectors, 413, page))
     connectors.wait_for_count("outbox WHERE error::json->>'error' = 'too_large'", 1)
+
+
+def test_the_relays_query_reads_few_rows_of_a_restored_table(database: Database) -> None:
+    """A restored table has no statistics, from which PostgreSQL could choose the right index."""
+    database.run_query((EXAMPLES / "schema.sql").read_text())
+    database.run_query("ALTER TABLE outbox SET (autovacuum_enabled = off)")
+    for start in range(0, 20_000, 5000):
+        insert_rows(database, start, start + 5000)
+    database.run_query("UPDATE outbox SET position = id WHERE id < 8000")
+    database.restore_dump(database.create_dump())
+    source = (EXAMPLES / "OutboxRelay.java").read_text()
+    query = re.findall('(?s)SELECT_ROWS = """(.*?)"""', source)[0] % ("0", 1 << 20)
+    query = query.replace("?", "%s") % ("''", "'{}'::text[]", MAX_OPEN_CALLS)
+    plan = database.run_query(f"EXPLAIN (ANALYZE, COSTS OFF, TIMING OFF) {query}")
+    assert max(map(int, re.findall(r"(?:rows=|Filter: )(\d+)", plan))) <= MAX_OPEN_CALLS, plan
 
 
 def test_the_schema_refuses_a_database_that_cannot_hold_every_text(database: Database) -> None:

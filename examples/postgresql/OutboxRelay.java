@@ -26,7 +26,10 @@ public class OutboxRelay {
     /** A restore uses an id again, and an operator can edit a row during its call. Both change this digest. */
     static final String ROW_DIGEST =
         "sha256(convert_to(ROW(request_id, predecessor_id, kind, trade_id, payload)::text, 'UTF8'))";
-    /** Walks the index from trade to trade, so its cost does not grow with a trade's backlog. */
+    /**
+     * Walks the index from trade to trade, so its cost does not grow with a trade's backlog. Without OFFSET 0, a table
+     * that has no statistics, as after a restore, gets a scan of all lower ids for each row.
+     */
     static final String SELECT_ROWS = """
         WITH RECURSIVE first_row AS (
             (SELECT * FROM outbox WHERE position IS NULL AND trade_id >= ? ORDER BY trade_id, id LIMIT 1)
@@ -38,8 +41,8 @@ public class OutboxRelay {
             CASE WHEN octet_length(kind) + octet_length(payload) <= %d THEN json_build_object(
                 'kind', kind, 'trade_id', trade_id, 'payload', payload, 'after', predecessor_id) END AS body,
             CASE WHEN (
-                SELECT position FROM outbox WHERE request_id = first_row.predecessor_id
-                AND trade_id = first_row.trade_id AND id < first_row.id ORDER BY id DESC LIMIT 1) IS NULL
+                SELECT position FROM (SELECT * FROM outbox WHERE request_id = first_row.predecessor_id OFFSET 0) AS named
+                WHERE trade_id = first_row.trade_id AND id < first_row.id ORDER BY id DESC LIMIT 1) IS NULL
             THEN predecessor_id END AS deleted_predecessor_id
         FROM first_row WHERE error IS NULL AND trade_id <> ALL (?) LIMIT ?""".formatted(ROW_DIGEST, MAX_ROW_BYTES);
     static final String IS_UNCHANGED = "id = ? AND position IS NULL AND " + ROW_DIGEST + " = ?";
