@@ -302,7 +302,8 @@ def test_gateways_encrypt_retry_and_decrypt(guide: Devnet) -> None:
         position = sender.submit_record("secret", recipients=recipients)["position"]
         assert replica.submit_record("secret", recipients=recipients)["position"] == position
         replica.submit_record("secret", 409, recipients=["member-2"])
-        for names in [["member-3"], None, ""]:
+        sender.submit_record("refused", 503, recipients=["member-3"])
+        for names in [["stranger"], None, ""]:
             sender.submit_record("refused", 400, recipients=names)
     with Gateway(guide, READER_KEY) as reader, Gateway(guide) as rival:
         record = reader.read_route(f"/v1/records/{position}")

@@ -242,7 +242,7 @@ def test_a_new_governance_key_ends_the_thiefs_encryption_key(new_devnet: Devnet)
         gateway.submit_record("earlier", recipients=names)
         devnet.run_json_command("governance", governance_key, "replace-key", "next.key")
         gateway.submit_record("later", is_plain=True)
-        refusal = gateway.submit_record("refused", 400, recipients=names)
+        refusal = gateway.submit_record("refused", 503, recipients=names)
         assert "no registered encryption key" in refusal["message"]
         devnet.run_json_command(
             "governance", "--key=next.key", "register-encryption-key", "next.pem"

@@ -10,7 +10,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from itertools import dropwhile, islice
+from itertools import islice
 from typing import Any
 from urllib.parse import quote
 from uuid import UUID, uuid4
@@ -174,10 +174,12 @@ def test_events_are_filtered_and_resumed_and_have_heartbeats(gateway: Gateway) -
         assert response.headers.get_content_type() == "text/event-stream"
         outcome = gateway.submit_record("event 1", kind="shipment_handoff", payload=payload)
         skipped_position = gateway.submit_record("event 2")["position"]
-        blocks = dropwhile(lambda it: "data" not in it, iter_events(response))
-        event, heartbeat = islice(blocks, 2)
-        while heartbeat == {"": "heartbeat", "id": event["id"]}:
-            heartbeat = next(blocks)
+        blocks, expected_id = iter_events(response), outcome["position"]
+        for event in islice(blocks, 20):
+            if "data" in event:
+                break
+            assert start <= int(event["id"]) < expected_id
+        heartbeat = next(it for it in islice(blocks, 20) if it["id"] != event["id"])
     assert event["id"] == str(outcome["position"])
     assert json.loads(event["data"])["payload"] == payload
     assert heartbeat.keys() == {"", "id"}

@@ -4,17 +4,40 @@ import json
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from system_tests.gateway import OPENAPI, Gateway, iter_events
 from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
-from system_tests.test_keys import RECORD_OPTIONS, build_uri, token_directory
+from system_tests.test_confidentiality import register_key
+from system_tests.test_keys import MODULE_PATH, RECORD_OPTIONS, build_uri, token_directory
 from system_tests.test_proxies import NGINX_CONFIG, run_proxy
 
 __all__ = ["token_directory"]
 
 RECORD = {"kind": "payment_release", "trade_id": "LC-1", "payload": "x"}
+#: SoftHSM, with a delay of 1 s in `C_Sign`, which is item 44 of the function list.
+SLOW_MODULE_SOURCE = """
+#include <dlfcn.h>
+#include <string.h>
+#include <unistd.h>
+typedef unsigned long ulong;
+static void *functions[69];
+static ulong (*sign_message)(ulong, void *, ulong, void *, void *);
+static ulong sign_slowly(ulong session, void *data, ulong length, void *output, void *size) {
+    if (output) sleep(1);
+    return sign_message(session, data, length, output, size);
+}
+ulong C_GetFunctionList(void **list) {
+    ulong (*get_list)(void **) = dlsym(dlopen("MODULE_PATH", RTLD_NOW), "C_GetFunctionList");
+    get_list(list);
+    *list = memcpy(functions, *list, sizeof functions);
+    sign_message = functions[44];
+    functions[44] = sign_slowly;
+    return 0;
+}
+""".replace("MODULE_PATH", MODULE_PATH)
 
 
 def test_an_error_event_repeats_the_id_from_which_to_resume(devnet: Devnet) -> None:
@@ -59,6 +82,40 @@ def test_signing_resumes_after_a_token_outage(devnet: Devnet, token_directory: P
             statuses.append(submit_record())
         assert 200 in statuses, f"the statuses are {statuses}"
         wait_until(lambda: gateway.get_status("/readyz") == 200)
+
+
+def test_a_busy_token_does_not_fail_readiness(devnet: Devnet, token_directory: Path) -> None:
+    """The records occupy the token for 25 s, which covers a probe's interval and its timeout."""
+    (token_directory.parent / "slow.c").write_text(SLOW_MODULE_SOURCE)
+    devnet.run_script("cc -shared -fPIC slow.c -o slow.so")
+    uri = build_uri("token=Bank%200;object=payments").replace(MODULE_PATH, "./slow.so")
+    with (
+        Gateway(devnet, f"--key={uri}", f"--timeout-s={TIMEOUT_S}") as gateway,
+        ThreadPoolExecutor(200) as pool,
+    ):
+        wait_until(lambda: gateway.get_status("/readyz") == 200)
+        calls = [pool.submit(gateway.submit_record, f"busy/{it}") for it in range(200)]
+        while not all(call.done() for call in calls):
+            with gateway.open_call("/readyz") as response:
+                assert b"signer" not in response.read()
+            time.sleep(0.2)
+        assert len({call.result()["position"] for call in calls}) == 200
+
+
+def test_a_record_for_a_member_without_a_key_can_be_repeated(devnet: Devnet) -> None:
+    """A member lacks a key between the replacement of its governance key and its registration."""
+    with Gateway(devnet, register_key(devnet, 0)) as gateway:
+        assert (
+            gateway.submit_record("early", 503, recipients=["member-2"])["error"] == "unavailable"
+        )
+        gateway.submit_record("early", 400, recipients=["stranger"])
+        register_key(devnet, 2)
+        body = RECORD | {"recipients": ["member-2"]}
+        wait_until(
+            lambda: (
+                gateway.call_route("/v1/records", body, "POST", idempotency_key="early")[0] == 200
+            )
+        )
 
 
 def test_the_unit_does_not_repeat_a_rejected_pin(devnet: Devnet, token_directory: Path) -> None:

@@ -68,8 +68,10 @@ impl Context {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         match error {
-            // The operator has yet to install a replaced key here, so the record itself is valid.
-            Error::Encryption(EncryptionError::SenderKey { .. }) => Self::new_unavailable(error),
+            // An operator has yet to install or register a key, so the record itself is valid.
+            Error::Encryption(
+                EncryptionError::SenderKey { .. } | EncryptionError::MissingKey(_),
+            ) => Self::new_unavailable(error),
             Error::Invalid(_)
             | Error::Encryption(_)
             | Error::SystemKind(_)

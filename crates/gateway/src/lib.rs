@@ -70,7 +70,8 @@ struct Context {
 }
 
 impl Gateway {
-    /// Binds `config.listen_address`. `signer` is that of `client`.
+    /// Binds `config.listen_address`. `signer` has the key of `client`, and signs only the probes of
+    /// readiness, which must not wait behind records.
     pub async fn bind_address(
         client: Client,
         signer: Arc<dyn Signer>,

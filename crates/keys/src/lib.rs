@@ -10,6 +10,7 @@ mod uri;
 use std::ffi::OsString;
 use std::fmt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::future::BoxFuture;
@@ -89,6 +90,14 @@ impl PrivateKey {
         match self {
             Self::File(key) => Ok(key.sign(message)),
             Self::Token(key) => key.sign_blocking(message),
+        }
+    }
+
+    /// Returns a signer of this key whose calls wait for no backlog of this one's, for a health check.
+    pub fn create_probe_signer(self: &Arc<Self>) -> Arc<dyn Signer> {
+        match &**self {
+            Self::File(_) => self.clone(),
+            Self::Token(key) => Arc::new(key.clone_with_own_queue()),
         }
     }
 

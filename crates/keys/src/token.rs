@@ -73,6 +73,12 @@ impl TokenKey {
         Ok(Self { public_key, pool: Arc::new(pool), permits })
     }
 
+    /// Returns the same key with one further session, whose calls wait for none of this one's.
+    pub(crate) fn clone_with_own_queue(&self) -> Self {
+        let permits = Arc::new(Semaphore::new(1));
+        Self { public_key: self.public_key, pool: self.pool.clone(), permits }
+    }
+
     pub(crate) fn sign_blocking(&self, message: &[u8]) -> Result<Signature> {
         self.pool.sign_message(&self.public_key, message)
     }

@@ -62,9 +62,13 @@ pub async fn run_gateway(arguments: &Arguments) -> Result<()> {
         max_pending_records: arguments.max_pending_records as usize,
     };
     let mut signals = StopSignals::install()?;
-    let gateway = Gateway::bind_address(connection.client.clone(), connection.key.clone(), config)
-        .await
-        .with_context(|| format!("cannot listen on {:?}", arguments.listen_address))?;
+    let gateway = Gateway::bind_address(
+        connection.client.clone(),
+        connection.key.create_probe_signer(),
+        config,
+    )
+    .await
+    .with_context(|| format!("cannot listen on {:?}", arguments.listen_address))?;
     let scheme = if tls_paths.is_some() { "https" } else { "http" };
     print_line(format_args!("Listening on {scheme}://{}", gateway.get_address()))?;
 
