@@ -1,7 +1,8 @@
 //! The requests that wait for a missing predecessor. They delay no other request.
 //!
-//! A *root* is one whose predecessor is not deferred too. Roots are resent by time. Each other
-//! one follows its predecessor, so a sequence that was submitted in any order needs one more round.
+//! A *root* is one whose predecessor is not deferred too. Of the roots with the same predecessor, a few are
+//! resent by time, and the others once one is recorded. Each other request follows its predecessor, so a
+//! sequence that was submitted in any order needs one more round. All resends share one window.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,16 +14,49 @@ use crate::PendingRequest;
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(150);
 /// The ticks before a root is resent double with each attempt, this many times.
 const MAX_DOUBLING_COUNT: u16 = 3;
-/// Any other request is resent this much later, after every root. It may have no root: copies of one id
-/// can differ in `after`, and so form a cycle.
-const SUCCESSOR_TICK_COUNT: i8 = 1 << MAX_DOUBLING_COUNT;
+/// A request without a root is resent this much later. Copies of one id can differ in `after`, and so
+/// form a cycle.
+const MAX_TICK_COUNT: i8 = 1 << MAX_DOUBLING_COUNT;
+/// The most resends by time that test one predecessor at once.
+const MAX_PROBE_COUNT: usize = 8;
+/// The initial window, which one request may exceed. A link of 2 Mbit/s carries it in a quarter of a second.
+const MIN_WINDOW_BYTES: u64 = 64 << 10;
 
-/// Each `u64` is a sequence number.
+/// Each `u64` key is a sequence number.
 #[derive(Default)]
 pub(super) struct DeferredRequests {
-    remaining_tick_counts: BTreeMap<u64, (i8, Option<RequestId>)>,
+    requests: BTreeMap<u64, Deferred>,
     by_id: BTreeSet<(RequestId, u64)>,
     by_predecessor: BTreeSet<(Option<RequestId>, u64)>,
+    /// The requests that wait only for the window.
+    due: BTreeMap<DueKey, u64>,
+    last_due_number: u64,
+    /// The size of the resends without a reply.
+    resent_bytes: u64,
+    /// Their number for each predecessor. It has no element that is zero.
+    resend_counts: BTreeMap<Option<RequestId>, usize>,
+    /// The growth of the window: the size of the recorded resends, less that of the refused ones.
+    extra_window_bytes: u64,
+}
+
+struct Deferred {
+    request_id: RequestId,
+    predecessor: Option<RequestId>,
+    attempt: u16,
+    remaining_tick_count: i8,
+    due_key: Option<DueKey>,
+}
+
+type DueKey = (ResendCause, u64);
+
+/// In the order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ResendCause {
+    /// Its predecessor is sent, or another request with that predecessor is recorded.
+    Predecessor,
+    /// It has had few attempts, so its predecessor is probably on its way.
+    EarlyTimer,
+    Timer,
 }
 
 impl DeferredRequests {
@@ -31,38 +65,153 @@ impl DeferredRequests {
     }
 
     pub fn insert_request(&mut self, sequence: u64, request: &impl PendingRequest, attempt: u16) {
-        let tick_count = 1 << attempt.saturating_sub(1).min(MAX_DOUBLING_COUNT);
-        self.remaining_tick_counts.insert(sequence, (tick_count, request.get_predecessor()));
-        self.by_id.insert((request.get_request_id(), sequence));
-        self.by_predecessor.insert((request.get_predecessor(), sequence));
+        if self.is_empty() && self.resent_bytes == 0 {
+            self.extra_window_bytes = 0;
+        }
+        let (request_id, predecessor) = (request.get_request_id(), request.get_predecessor());
+        let remaining_tick_count = 1 << attempt.saturating_sub(1).min(MAX_DOUBLING_COUNT);
+        let deferred =
+            Deferred { request_id, predecessor, attempt, remaining_tick_count, due_key: None };
+        self.requests.insert(sequence, deferred);
+        self.by_id.insert((request_id, sequence));
+        self.by_predecessor.insert((predecessor, sequence));
     }
 
-    pub fn remove_request(&mut self, sequence: u64, request: &impl PendingRequest) {
-        self.remaining_tick_counts.remove(&sequence);
-        self.by_id.remove(&(request.get_request_id(), sequence));
-        self.by_predecessor.remove(&(request.get_predecessor(), sequence));
+    pub fn remove_request(&mut self, sequence: u64) {
+        let Some(deferred) = self.requests.remove(&sequence) else { return };
+        self.by_id.remove(&(deferred.request_id, sequence));
+        self.by_predecessor.remove(&(deferred.predecessor, sequence));
+        deferred.due_key.iter().for_each(|key| _ = self.due.remove(key));
     }
 
     pub fn contains_predecessor(&self, request: &impl PendingRequest) -> bool {
         !self.is_empty() && contains_id(&self.by_id, request.get_predecessor())
     }
 
-    pub fn list_successors(&self, request: &impl PendingRequest) -> Vec<u64> {
-        let id = Some(request.get_request_id());
-        self.by_predecessor.range((id, 0)..=(id, u64::MAX)).map(|&(_, sequence)| sequence).collect()
+    /// Makes the requests due whose predecessor is `request_id`.
+    pub fn release_successors(&mut self, request_id: RequestId) {
+        for sequence in Vec::from_iter(self.iter_successors(request_id)) {
+            self.mark_due(sequence, ResendCause::Predecessor);
+        }
     }
 
-    /// Counts one tick, and returns the requests that are due.
-    pub fn count_tick(&mut self) -> Vec<u64> {
-        let mut due = Vec::new();
-        for (&sequence, (tick_count, predecessor)) in &mut self.remaining_tick_counts {
-            *tick_count = tick_count.saturating_sub(1);
-            let is_root = !contains_id(&self.by_id, *predecessor);
-            if *tick_count <= if is_root { 0 } else { -SUCCESSOR_TICK_COUNT } {
-                due.push(sequence);
+    pub fn start_resend(&mut self, request: &impl PendingRequest) {
+        self.resent_bytes += request.get_byte_count();
+        *self.resend_counts.entry(request.get_predecessor()).or_default() += 1;
+    }
+
+    pub fn end_resend(&mut self, request: &impl PendingRequest, is_refused: bool) {
+        self.resent_bytes -= request.get_byte_count();
+        if let Some(count) =
+            self.resend_counts.remove(&request.get_predecessor()).filter(|&it| it > 1)
+        {
+            self.resend_counts.insert(request.get_predecessor(), count - 1);
+        }
+        if is_refused {
+            self.extra_window_bytes =
+                self.extra_window_bytes.saturating_sub(request.get_byte_count());
+        }
+    }
+
+    pub fn record_certified_resend(&mut self, request: &impl PendingRequest) {
+        self.extra_window_bytes += request.get_byte_count();
+        // A search of the siblings for each of their certificates would take quadratic time.
+        let is_waiting = |sequence| {
+            self.requests[&sequence].due_key.is_none_or(|it| it.0 != ResendCause::Predecessor)
+        };
+        if let Some(request_id) = request.get_predecessor()
+            && self.iter_successors(request_id).next_back().is_some_and(is_waiting)
+        {
+            self.release_successors(request_id);
+        }
+    }
+
+    /// Returns the next request to resend, if the window has room.
+    pub fn take_due_request(&mut self) -> Option<u64> {
+        while self.resent_bytes < MIN_WINDOW_BYTES + self.extra_window_bytes {
+            let ((cause, _), sequence) = self.due.pop_first()?;
+            let deferred = self.requests.get_mut(&sequence).expect("a due request is deferred");
+            deferred.due_key = None;
+            if cause != ResendCause::Predecessor || !contains_id(&self.by_id, deferred.predecessor)
+            {
+                return Some(sequence);
             }
         }
-        due
+        None
+    }
+
+    /// Call it once per [`TICK_INTERVAL`].
+    pub fn count_tick(&mut self) {
+        // For each missing predecessor, the number of due roots, and the attempts of those whose timer ends.
+        let mut probes = BTreeMap::<_, (usize, BTreeSet<(u16, u64)>)>::new();
+        let (mut roots, mut has_overdue_successor) = (Vec::new(), false);
+        for (&sequence, deferred) in &mut self.requests {
+            deferred.remaining_tick_count = deferred.remaining_tick_count.saturating_sub(1);
+            if contains_id(&self.by_id, deferred.predecessor) {
+                has_overdue_successor |= deferred.remaining_tick_count <= -MAX_TICK_COUNT;
+                continue;
+            }
+            roots.push(sequence);
+            let (due_count, candidates) = probes.entry(deferred.predecessor).or_default();
+            if deferred.due_key.is_some() {
+                *due_count += 1;
+            } else if deferred.remaining_tick_count <= 0 {
+                deferred.remaining_tick_count = MAX_TICK_COUNT;
+                candidates.insert((deferred.attempt, sequence));
+            }
+        }
+        for (predecessor, (due_count, candidates)) in probes {
+            let probe_count = due_count + self.resend_counts.get(&predecessor).unwrap_or(&0);
+            for (attempt, sequence) in
+                candidates.into_iter().take(MAX_PROBE_COUNT.saturating_sub(probe_count))
+            {
+                let is_early = attempt <= MAX_DOUBLING_COUNT;
+                self.mark_due(
+                    sequence,
+                    if is_early { ResendCause::EarlyTimer } else { ResendCause::Timer },
+                );
+            }
+        }
+        if has_overdue_successor {
+            self.release_cycles(roots);
+        }
+    }
+
+    /// Makes the overdue requests due that follow none of `roots`.
+    fn release_cycles(&mut self, mut roots: Vec<u64>) {
+        let mut visited_ids = BTreeSet::new();
+        while let Some(sequence) = roots.pop() {
+            let request_id = self.requests[&sequence].request_id;
+            if visited_ids.insert(request_id) {
+                for successor in Vec::from_iter(self.iter_successors(request_id)) {
+                    self.requests
+                        .entry(successor)
+                        .and_modify(|it| it.remaining_tick_count = MAX_TICK_COUNT);
+                    roots.push(successor);
+                }
+            }
+        }
+        let overdue =
+            self.requests.iter().filter(|it| it.1.remaining_tick_count <= -MAX_TICK_COUNT);
+        for sequence in Vec::from_iter(overdue.map(|it| *it.0)) {
+            self.mark_due(sequence, ResendCause::Timer);
+        }
+    }
+
+    /// A request that is due with at least the priority of `cause` keeps its index.
+    fn mark_due(&mut self, sequence: u64, cause: ResendCause) {
+        let deferred = self.requests.get_mut(&sequence).expect("the request is deferred");
+        if deferred.due_key.is_none_or(|key| key.0 > cause) {
+            self.last_due_number += 1;
+            let key = (cause, self.last_due_number);
+            deferred.due_key.replace(key).iter().for_each(|key| _ = self.due.remove(key));
+            self.due.insert(key, sequence);
+        }
+    }
+
+    fn iter_successors(&self, request_id: RequestId) -> impl DoubleEndedIterator<Item = u64> {
+        let id = Some(request_id);
+        self.by_predecessor.range((id, 0)..=(id, u64::MAX)).map(|&(_, sequence)| sequence)
     }
 }
 

@@ -20,7 +20,7 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use super::backoff::{Backoff, compute_retry_interval};
-use super::queue::build_tag;
+use super::queue::{Holder, build_tag};
 use super::survey::{Survey, Verdict};
 use super::{Action, PendingRequest, Submitter};
 use crate::{ClientMessage, RefusalCause, Reply, StatusReport};
@@ -47,7 +47,7 @@ pub(super) struct Hedges {
     /// The hedges that committed since the last timely certificate. A validator that drops
     /// requests, and answers them once a hedge commits them, shows only in this count.
     committed_count: u32,
-    /// The target of the last hedge if that committed. Using it again saves a handshake.
+    /// The target of the last hedge if that committed, or was skipped. Using it again saves a handshake.
     proven_target: Option<ValidatorIndex>,
     /// While it is active, the cluster counts as overloaded.
     overload: Backoff,
@@ -131,15 +131,22 @@ impl<T: PendingRequest> Submitter<T> {
     /// Hedges the oldest uploaded request, or returns when that is due.
     fn check_uploaded(&mut self, timeout: Duration, now: Duration) -> Option<Duration> {
         let interval = self.scale_timeout(self.config.response_timeout);
-        let (sequence, holder) = self.queue.iter_held().min_by_key(|(_, it)| it.since)?;
-        let (suspect, late_at) = (holder.validator, holder.since + timeout);
-        // A validator that delivers a backlog, as after a mode switch, gets one more interval.
-        let first_at =
-            (self.get_certificate_time(suspect) + interval).clamp(late_at, late_at + interval);
+        let compute_due_time = |holder: Holder| {
+            let late_at = holder.since + timeout;
+            // A validator that delivers a backlog, as after a mode switch, gets one more interval.
+            let first_at = (self.get_certificate_time(holder.validator) + interval)
+                .clamp(late_at, late_at + interval);
+            let started_at = self.hedges.last_started_at;
+            first_at.max(
+                started_at
+                    + compute_retry_interval(interval * 3 / 4, started_at.saturating_sub(late_at)),
+            )
+        };
+        // The hedges of a request whose predecessor is missing grow rare, and must not delay another's first.
+        let (due_at, sequence, suspect) = (self.queue.find_oldest_held())
+            .map(|(sequence, holder)| (compute_due_time(holder), sequence, holder.validator))
+            .min()?;
         let Hedges { running, suspicion, proven_target, last_started_at, .. } = &mut self.hedges;
-        let interval =
-            compute_retry_interval(interval * 3 / 4, last_started_at.saturating_sub(late_at));
-        let due_at = first_at.max(*last_started_at + interval);
         if now < due_at || suspicion.is_some() {
             return Some(due_at).filter(|&time| now < time);
         }
@@ -225,8 +232,12 @@ impl<T: PendingRequest> Submitter<T> {
         match reply {
             Reply::Refused { cause, .. } if !cause.is_failure() => {
                 self.hedges.running.remove(index);
-                if *cause == RefusalCause::PredecessorMissing {
-                    self.queue.record_skipped_hedge(sequence, now);
+                // The suspect is silent on it, so the next of its requests is tried at once.
+                if *cause == RefusalCause::PredecessorMissing
+                    && self.queue.record_skipped_hedge(sequence, now)
+                {
+                    (self.next_check_at, self.hedges.last_started_at) = (Some(now), Duration::ZERO);
+                    self.hedges.proven_target = Some(target);
                 }
             }
             _ => self.record_fault(target, now),

@@ -46,6 +46,8 @@ use crate::{ClientMessage, Credit, Demand, RefusalCause, Reply, StatusReport};
 
 /// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
+/// The most unused streams that stay open while their validators lack a quorum. Each is retried in turn.
+const MAX_REFUSER_COUNT: usize = 3;
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// A busy client collects new requests for this fraction of their latency.
 const BATCH_LATENCY_DIVISOR: u32 = 32;
@@ -274,7 +276,10 @@ impl<T: PendingRequest> Submitter<T> {
 
     /// Reports that the stream to `validator` has ended, or carried a reply that does not verify.
     pub fn handle_failure(&mut self, validator: ValidatorIndex, now: Duration) {
-        if self.streams.remove(&validator).is_some() {
+        if let Some(stream) = self.streams.remove(&validator) {
+            if stream.is_opening() {
+                self.router.record_failed_connection(now);
+            }
             self.actions.push(Action::CloseStream(validator));
             self.abandon_validator(validator, now);
         }
@@ -381,7 +386,7 @@ impl<T: PendingRequest> Submitter<T> {
     ) -> Option<T> {
         let is_timely = self.is_timely(sequence, now);
         let sent_bytes = self.queue.get_sent_bytes();
-        let request = self.queue.remove_request(sequence)?;
+        let request = self.queue.remove_recorded_request(sequence)?;
         let uploaded_bytes = sent_bytes - self.queue.get_sent_bytes();
         self.upload_window.record_certificate(uploaded_bytes, is_timely);
         if is_timely {
@@ -422,12 +427,14 @@ impl<T: PendingRequest> Submitter<T> {
     }
 
     fn send_requests(&mut self, now: Duration) {
-        let has_work = self.queue.get_first_unsent().or(self.queue.get_first_unqueried()).is_some();
+        let has_work =
+            self.queue.prepare_first_unsent().or(self.queue.get_first_unqueried()).is_some();
         let mut blocked_validator = None;
         if has_work && self.router.get_resume_time() <= now {
             let validator = self.current.unwrap_or_else(|| {
-                let lacks_quorum = |it| self.streams.get(&it).is_some_and(|it| it.lacks_quorum);
-                self.router.choose_validator(lacks_quorum, now)
+                let refusers = self.streams.iter().filter(|(_, stream)| stream.lacks_quorum);
+                let refusers = refusers.map(|(&validator, stream)| (stream.used_at, validator));
+                self.router.choose_validator(refusers.collect(), now)
             });
             self.set_current_validator(validator, now);
             if let Some(byte_count) = self.fill_stream(validator, now) {
@@ -529,12 +536,16 @@ impl<T: PendingRequest> Submitter<T> {
                 let is_useful =
                     (may_deliver || stream.lacks_quorum || !self.router.is_avoided(validator, now))
                         && now < stream.used_at + IDLE_STREAM_TIMEOUT;
-                unused.push((is_useful, stream.used_at, validator));
+                unused.push((is_useful, stream.used_at, validator, stream.lacks_quorum));
             }
         }
         unused.sort_unstable();
         unused.pop_if(|(is_useful, ..)| *is_useful);
-        for (.., validator) in unused {
+        // One of f + 1 validators belongs to any quorum that returns.
+        for _ in 1..self.config.validator_count.div_ceil(3).min(MAX_REFUSER_COUNT) {
+            unused.pop_if(|&mut (is_useful, .., lacks_quorum)| is_useful && lacks_quorum);
+        }
+        for (_, _, validator, _) in unused {
             self.streams.remove(&validator);
             self.actions.push(Action::CloseStream(validator));
         }

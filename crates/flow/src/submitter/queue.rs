@@ -59,6 +59,8 @@ struct Pending<T> {
     hedge_skipped_at: Option<Duration>,
     /// A request that leaves [`State::Deferred`] is sent, whatever its predecessor's state.
     was_deferred: bool,
+    /// Whether it takes a part of the window of the deferred requests.
+    is_resend: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +117,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             queued_at: None,
             hedge_skipped_at: None,
             was_deferred: false,
+            is_resend: false,
         };
         self.requests.insert(self.last_sequence, pending);
         self.set_state(self.last_sequence, State::Unsent);
@@ -143,6 +146,11 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     pub fn get_first_unsent(&self) -> Option<u64> {
         self.index.unsent.first().copied()
+    }
+
+    /// Like [`PendingQueue::get_first_unsent`]. If there is none, it first requeues a deferred request that is due.
+    pub fn prepare_first_unsent(&mut self) -> Option<u64> {
+        self.get_first_unsent().or_else(|| self.requeue_due_request())
     }
 
     pub fn get_first_unqueried(&self) -> Option<u64> {
@@ -178,12 +186,12 @@ impl<T: PendingRequest> PendingQueue<T> {
     /// Returns the sequence number and the size of the next request to upload to `validator`. One
     /// with `after` waits while it could overtake its predecessor.
     pub fn select_next_upload(&mut self, validator: ValidatorIndex) -> Option<(u64, u64)> {
-        let mut sequence = self.get_first_unsent()?;
+        let mut sequence = self.prepare_first_unsent()?;
         while self.index.deferred.contains_predecessor(self.get_request(sequence)?)
             && !self.requests[&sequence].was_deferred
         {
             self.set_state(sequence, State::Deferred);
-            sequence = self.get_first_unsent()?;
+            sequence = self.prepare_first_unsent()?;
         }
         let request = self.get_request(sequence)?;
         let may_overtake =
@@ -201,8 +209,8 @@ impl<T: PendingRequest> PendingQueue<T> {
         now: Duration,
     ) -> u64 {
         self.set_state(sequence, State::Sent { validator, is_lookup });
-        self.requeue_successors(sequence);
         let pending = self.requests.get_mut(&sequence).expect("the request is pending");
+        self.index.deferred.release_successors(pending.request.get_request_id());
         self.last_sent_sequence = self.last_sent_sequence.max(sequence);
         pending.holder.take_if(|holder| holder.validator != validator);
         pending.holder.get_or_insert(Holder { validator, since: now });
@@ -254,13 +262,27 @@ impl<T: PendingRequest> PendingQueue<T> {
         for sequence in Vec::from_iter(self.iter_held().map(|(sequence, _)| sequence)) {
             self.defer_sent_successor(sequence);
         }
-        for sequence in self.index.deferred.count_tick() {
-            self.set_state(sequence, State::Unsent);
-        }
+        self.index.deferred.count_tick();
+        // A backlog of other requests must not starve them either.
+        while self.requeue_due_request().is_some() {}
     }
 
-    pub fn record_skipped_hedge(&mut self, sequence: u64, now: Duration) {
-        self.requests.entry(sequence).and_modify(|pending| pending.hedge_skipped_at = Some(now));
+    /// Returns whether `sequence` has the first hedge that finds its predecessor missing, and no refusal.
+    pub fn record_skipped_hedge(&mut self, sequence: u64, now: Duration) -> bool {
+        self.requests
+            .get_mut(&sequence)
+            .is_some_and(|it| it.hedge_skipped_at.replace(now).is_none() && !it.was_deferred)
+    }
+
+    /// Returns the request that has waited longest for a validator, and the same among those without a predecessor.
+    pub fn find_oldest_held(&self) -> impl Iterator<Item = (u64, Holder)> {
+        let is_independent =
+            |it: &(u64, _)| self.requests[&it.0].request.get_predecessor().is_none();
+        let oldest = self.iter_held().min_by_key(|(_, it)| it.since);
+        let independent = oldest
+            .filter(|it| !is_independent(it))
+            .and_then(|_| self.iter_held().filter(is_independent).min_by_key(|(_, it)| it.since));
+        oldest.into_iter().chain(independent)
     }
 
     /// Returns the request whose hedge can most likely commit, among those that `suspect` has held since
@@ -269,7 +291,9 @@ impl<T: PendingRequest> PendingQueue<T> {
         let late = self.requests.iter().filter_map(|(&sequence, pending)| {
             let holder =
                 pending.holder.filter(|it| it.validator == suspect && it.since <= held_since)?;
-            Some(((pending.hedge_skipped_at, holder.since, sequence), &pending.request))
+            let has_predecessor = pending.request.get_predecessor().is_some();
+            let doubts = (pending.hedge_skipped_at, pending.was_deferred, has_predecessor);
+            Some(((doubts, holder.since, sequence), &pending.request))
         });
         let late_ids = BTreeSet::from_iter(late.clone().map(|(_, it)| Some(it.get_request_id())));
         let roots = late.filter(|(_, request)| !late_ids.contains(&request.get_predecessor()));
@@ -346,6 +370,15 @@ impl<T: PendingRequest> PendingQueue<T> {
         Some(build_tag(sequence, 0))
     }
 
+    pub fn remove_recorded_request(&mut self, sequence: u64) -> Option<T> {
+        let is_resend = self.requests.get(&sequence)?.is_resend;
+        let request = self.remove_request(sequence)?;
+        if is_resend {
+            self.index.deferred.record_certified_resend(&request);
+        }
+        Some(request)
+    }
+
     pub fn remove_request(&mut self, sequence: u64) -> Option<T> {
         self.set_state(sequence, State::Withdrawn);
         Some(self.requests.remove(&sequence)?.request)
@@ -373,13 +406,13 @@ impl<T: PendingRequest> PendingQueue<T> {
         is_successor
     }
 
-    fn requeue_successors(&mut self, sequence: u64) {
-        if self.has_deferred_requests() {
-            for successor in self.index.deferred.list_successors(&self.requests[&sequence].request)
-            {
-                self.set_state(successor, State::Unsent);
-            }
-        }
+    fn requeue_due_request(&mut self) -> Option<u64> {
+        let sequence = self.index.deferred.take_due_request()?;
+        self.set_state(sequence, State::Unsent);
+        let pending = self.requests.get_mut(&sequence)?;
+        pending.is_resend = true;
+        self.index.deferred.start_resend(&pending.request);
+        Some(sequence)
     }
 
     fn release_request(&mut self, sequence: u64, state: State) {
@@ -391,6 +424,11 @@ impl<T: PendingRequest> PendingQueue<T> {
     fn set_state(&mut self, sequence: u64, state: State) {
         let Some(pending) = self.requests.get_mut(&sequence) else { return };
         let (index, byte_count) = (&mut self.index, pending.request.get_byte_count());
+        if !matches!(state, State::Unsent | State::Unqueried | State::Sent { .. })
+            && std::mem::take(&mut pending.is_resend)
+        {
+            index.deferred.end_resend(&pending.request, state == State::Deferred);
+        }
         match std::mem::replace(&mut pending.state, state) {
             State::Unsent => {
                 index.unsent.remove(&sequence);
@@ -398,7 +436,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             }
             State::Unqueried => _ = index.unqueried.remove(&sequence),
             State::Expired => _ = index.expired.remove(&sequence),
-            State::Deferred => index.deferred.remove_request(sequence, &pending.request),
+            State::Deferred => index.deferred.remove_request(sequence),
             State::Sent { validator, is_lookup } => {
                 index.lookup_count -= usize::from(is_lookup);
                 index.sent_bytes -= if is_lookup { 0 } else { byte_count };

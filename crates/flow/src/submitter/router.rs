@@ -1,6 +1,6 @@
 //! The choice of validators after refusals and failures.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -109,6 +109,11 @@ impl Router {
         self.quorum_missing_since.get_or_insert(now);
     }
 
+    /// A connection that has failed has cost no validator much, so the next one follows after one retry.
+    pub fn record_failed_connection(&mut self, now: Duration) {
+        self.next_connection_at = self.next_connection_at.min(now + *CHANGE_PAUSE.end() * 3 / 2);
+    }
+
     /// Records that the home validator is late, as with a backlog after a mode switch. The client
     /// returns before its requests are late elsewhere, because any other validator may be faulty.
     pub fn record_late_home(&mut self, now: Duration) {
@@ -163,21 +168,25 @@ impl Router {
     }
 
     /// Returns the home validator, a hinted one, the standby or a random one, and one that is avoided
-    /// only if all are. `lacks_quorum` holds for those that have refused on a stream that is still open.
+    /// only if all are. `refusers` have refused for a missing quorum on a stream that is still open, and are
+    /// ordered by its last use.
     pub fn choose_validator(
         &mut self,
-        lacks_quorum: impl Fn(ValidatorIndex) -> bool,
+        refusers: BTreeSet<(Duration, ValidatorIndex)>,
         now: Duration,
     ) -> ValidatorIndex {
         let (mut hints, standby) = (std::mem::take(&mut self.hints), self.standby);
+        let is_refuser = |validator| refusers.iter().any(|it| it.1 == validator);
+        let connected = standby.filter(|&it| !is_refuser(it) && !self.is_avoided(it, now));
         if now < self.next_connection_at
-            && let Some(connected) =
-                self.choose_eligible(|it| lacks_quorum(it) || Some(it) == standby, &[], now)
+            && let Some(connected) = connected.or(refusers.first().map(|it| it.1)).or(standby)
         {
             return connected;
         }
+        let mut retries_refusers = false;
         if let Some(since) = self.quorum_missing_since {
             let interval = ((now - since) / 4).min(MAX_CONNECTION_INTERVAL);
+            retries_refusers = interval > *CHANGE_PAUSE.end() * 3 / 2;
             self.next_connection_at = now + add_jitter(interval, &mut self.rng);
         }
         if hints.is_empty() {
@@ -192,6 +201,10 @@ impl Router {
         let validator = self.choose_eligible(|it| !tried.contains(it), &hints, now);
         let validator = validator.expect("one validator is untried");
         self.tried_validators.insert(validator);
+        // It is retried between the attempts, so this one goes to another validator.
+        if retries_refusers && is_refuser(validator) {
+            return self.choose_eligible(|it| !is_refuser(it), &[], now).unwrap_or(validator);
+        }
         validator
     }
 

@@ -153,6 +153,21 @@ fn new_connections_back_off_without_a_quorum_and_requests_resume_with_it() {
 }
 
 #[test]
+fn a_client_whose_last_refusers_stay_cut_off_finds_a_returning_quorum_within_5_s() {
+    for seed in 0..20 {
+        // The two validators that have refused last stay without a quorum.
+        let refusers = std::cell::Cell::new([0; 2]);
+        let (_, time_ms) = submit_without_quorum(seed, |validator, time_ms| {
+            if time_ms < 120_000 {
+                refusers.set([refusers.get()[1], validator]);
+            }
+            !refusers.get().contains(&validator)
+        });
+        assert!(time_ms <= 125_000, "{time_ms} ms");
+    }
+}
+
+#[test]
 fn admitted_requests_leave_a_validator_without_a_quorum_once_another_certifies() {
     let (mut submitter, now) = (create_submitter(0, 4, 0), Duration::ZERO);
     let poll_uploads = |submitter: &mut Submitter<Request>| {

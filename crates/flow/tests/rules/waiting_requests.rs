@@ -1,4 +1,4 @@
-//! Open bugs of a client whose requests wait for a predecessor or for a quorum.
+//! A client whose requests wait for a predecessor or for a quorum.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,23 +12,41 @@ use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 const HOME: ValidatorIndex = ValidatorIndex(0);
 const STEP_MS: usize = 5;
 const REPLY_DELAY_MS: u64 = 50;
+const RECORDED_ID: RequestId = RequestId([254; 16]);
 const MISSING_ID: RequestId = RequestId([255; 16]);
 
 #[derive(Clone, Copy)]
 struct Request {
     index: u8,
     is_waiting: bool,
+    predecessor: Option<RequestId>,
+    byte_count: u64,
 }
 
-#[derive(Default)]
+/// What the waiting requests name as `after`.
+#[derive(Default, Clone, Copy)]
+enum Predecessors {
+    #[default]
+    SameId,
+    DistinctIds,
+    /// The preceding request, and the first one a missing id.
+    Sequence,
+}
+
+#[derive(Default, Clone, Copy)]
 struct Scenario {
     seed: u64,
     /// The requests whose predecessor is missing. They are submitted at time 0.
     waiting_count: u8,
     /// When one independent request is submitted.
     submitted_at_ms: u64,
+    /// Whether that request names a recorded predecessor.
+    has_recorded_predecessor: bool,
     /// How long a request occupies the client's uplink.
     upload_ms: u64,
+    /// Whether the waiting requests have 200 kB instead of 1 kB.
+    has_documents: bool,
+    predecessors: Predecessors,
     /// Whether the home validator drops all requests.
     is_home_censoring: bool,
     /// If above 0, the home validator never has a quorum, and the others are down until then.
@@ -37,7 +55,7 @@ struct Scenario {
 
 impl PendingRequest for Request {
     fn get_byte_count(&self) -> u64 {
-        1000
+        self.byte_count
     }
 
     fn get_request_id(&self) -> RequestId {
@@ -45,7 +63,7 @@ impl PendingRequest for Request {
     }
 
     fn get_predecessor(&self) -> Option<RequestId> {
-        self.is_waiting.then_some(MISSING_ID)
+        self.predecessor
     }
 
     fn get_expires_at(&self) -> Timestamp {
@@ -62,13 +80,26 @@ impl Scenario {
         let (mut submitter, mut uploads) = (Submitter::new(config), VecDeque::new());
         let (start_ms, mut link_free_at_ms) = (self.submitted_at_ms.max(self.outage_end_ms), 0);
         for index in 0..self.waiting_count {
-            submitter.push_request(Request { index, is_waiting: true });
+            let predecessor = Some(match (self.predecessors, index) {
+                (Predecessors::DistinctIds, _) => RequestId([128 + index; 16]),
+                (Predecessors::Sequence, 1..) => RequestId([index - 1; 16]),
+                _ => MISSING_ID,
+            });
+            let byte_count = if self.has_documents { 200_000 } else { 1000 };
+            submitter.push_request(Request { index, is_waiting: true, predecessor, byte_count });
         }
         for now_ms in (0..start_ms + 60_000).step_by(STEP_MS) {
             let now = Duration::from_millis(now_ms);
             let is_down = |validator| validator != HOME && now_ms < self.outage_end_ms;
             if now_ms == self.submitted_at_ms {
-                submitter.push_request(Request { index: self.waiting_count, is_waiting: false });
+                let predecessor = self.has_recorded_predecessor.then_some(RECORDED_ID);
+                let index = self.waiting_count;
+                submitter.push_request(Request {
+                    index,
+                    is_waiting: false,
+                    predecessor,
+                    byte_count: 1000,
+                });
             }
             while let Some((_, validator, tag, request)) =
                 uploads.pop_front_if(|it: &mut (u64, _, _, _)| it.0 <= now_ms)
@@ -126,25 +157,34 @@ impl Scenario {
 }
 
 #[test]
-#[should_panic(expected = "K852")]
 fn resends_of_waiting_requests_do_not_starve_an_independent_one() {
     let scenario = Scenario { submitted_at_ms: 10_000, upload_ms: 160, ..Scenario::default() };
     assert!(scenario.measure_latency_ms() < 1000);
     let latency_ms = Scenario { waiting_count: 40, ..scenario }.measure_latency_ms();
     assert!(latency_ms < 3000, "K852: {latency_ms} ms");
+    for predecessors in [Predecessors::SameId, Predecessors::DistinctIds, Predecessors::Sequence] {
+        let scenario =
+            Scenario { waiting_count: 40, has_documents: true, predecessors, ..scenario };
+        let latency_ms = scenario.measure_latency_ms();
+        assert!(latency_ms < 1000, "{latency_ms} ms beside documents");
+    }
 }
 
 #[test]
-#[should_panic(expected = "K600")]
 fn waiting_requests_do_not_delay_a_failover() {
     let scenario = Scenario { is_home_censoring: true, ..Scenario::default() };
     assert!(scenario.measure_latency_ms() < 3000);
     let latency_ms = Scenario { waiting_count: 12, ..scenario }.measure_latency_ms();
     assert!(latency_ms < 6000, "K600: {latency_ms} ms");
+    for (submitted_at_ms, has_recorded_predecessor) in [(0, true), (9000, false), (11_000, false)] {
+        let scenario =
+            Scenario { waiting_count: 12, submitted_at_ms, has_recorded_predecessor, ..scenario };
+        let latency_ms = scenario.measure_latency_ms();
+        assert!(latency_ms < 3000, "{latency_ms} ms after a submission at {submitted_at_ms} ms");
+    }
 }
 
 #[test]
-#[should_panic(expected = "K540")]
 fn a_client_finds_the_quorum_within_5_s_after_a_long_outage() {
     let measure_max_latency_ms = |outage_end_ms| {
         let scenarios = (0..12).map(|seed| Scenario { seed, outage_end_ms, ..Scenario::default() });
