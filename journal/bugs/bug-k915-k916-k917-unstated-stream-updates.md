@@ -1,47 +1,46 @@
-# K915, K916, K917: an update that stated nothing about its stream was recorded on a rival's version
+# K915, K916, K917, K934, K942: an update that stated nothing about its stream was recorded on a rival's version
 
-**Found by.** A model-made test of [the rewrite of pipelining](bug-k590-k760-k829-k838-guessed-predecessors.md), on real processes. K915 and K916 are regressions.
+**Found by.** Four model-made tests of [the rewrite of pipelining](bug-k590-k760-k829-k838-guessed-predecessors.md) and of its corrections, on real processes. All but K917 are regressions.
 
-**Symptoms.** A rival had created the stream, and the client's creation was rejected. Its successor was still recorded if its `after` named a document or an update of
-another stream (K915), if it had no expected version (K916), or if an ordered client had skipped the creation (K917).
+**Symptoms.** An update was rejected, and its successor was still recorded.
 
-**Cause.** Something that is no recorded update of the stream counted as a statement about it: any `after`, the absence of a version, or a skipped call.
-
-**Fix.** Only an update of the same stream is a statement about it.
-
-| Caller | Without a statement |
+| Id | The successor |
 |---|---|
-| Unordered SDK client | The update awaits the client's preceding update of the stream (`ordering/earlier_updates.rs`), and gets `PredecessorFailed` if that has failed. Nothing is linked, so the rule can only delay or refuse. Failures are remembered, so the timing of their replies does not matter |
-| Ordered client | A skip removes the update's streams from `lowest_versions`, so the next version above 0 is refused |
-| Gateway | It waits for the entry of `after`, and answers 400 unless that updates the stream (`client/isolated_calls.rs`) |
+| K915 | Had an `after` that named a document, an update of another stream, an older update, or an append that had made a lower version |
+| K916 | Had no expected version. It passed a refused or cancelled call, or a pending one with an unknown `after` |
+| K917 | Followed an update that an ordered client had skipped |
+| K934, K942 | Followed the retry of an earlier update, or 131,072 updates of other streams |
+
+**Cause.** An `after` that did not make the expected version was completed by a guess: the client's preceding call of that stream. Three attempts refined the search for that
+call (`earlier_updates.rs`), and each left or made another case.
+
+**Fix.** That search is deleted. `ordering/admission.rs` has two invariants, for the SDKs and the gateway.
+
+1. An update is recorded only behind its predecessors: its `after`, and the preceding update of each stream in its batch.
+2. Without `version_observed` or such an update, the record in `after` has made each expected version. Its certificate shows that version, and the validators check that the
+   stream still has it. So no record lies between the two, whatever any client remembers. Otherwise the update gets `VersionSource`, and is not sent.
+
+An update now joins a chain only once its admission allows a link, so a link is only a way to send it early.
+
+**Appends.** The manual of 0.4.0 promises that an SDK's updates of one stream need not wait, are not reordered, and fail with a pending predecessor. So an update without an expected
+version has one more predecessor, unless it states another: the client's preceding update of that stream (`stream_order.rs`). A call leaves that order if it says nothing about the
+stream: a static refusal, a retry of a recorded id, or an append that is rejected, invalid or cancelled (K837 requires that). For the gateway, that manual says that concurrent calls have
+no order and need `after`, so an append there has no other predecessor.
+
+Only an `after` can name a later call. An update therefore skips a preceding call that waits for it (`wait_graph.rs`). If that call waits for a record that neither the ledger nor
+the client has, two programs look the same: one in which another client records it independently, and one in which that record waits for this append. Passing loses the first one's
+link, and waiting deadlocks the second. So the append is refused after 5 s, with the remedy.
 
 | Option | Why not |
 |---|---|
-| Refuse every update without an expected version or a statement | It breaks every awaited append |
-| Await only a pending call | A pipeline would lose its link whenever the rejection arrives before the next call |
-| Always wait for the preceding call | Appends with `after` that arrive in reverse order would deadlock, as in K835 |
+| A block rule: an update names the record that made the stream's version | The certificate of `after` and the version check prove the same, also on clusters of 0.4.0. The rule would save one look-up, and would not help appends |
+| Require that the batch's preceding update has made the version too | Built first. A gap after a known version is a deliberate statement, and a wrong version in a batch lost its certified rejection |
+| Refuse every append without a statement | It breaks every awaited append |
+| An append follows only pending calls | A pipeline would lose its link whenever the rejection arrives before the next call |
 
-**Tests.** In `node/src/api/tests/pipelines.rs`: `an_update_that_states_nothing_about_its_stream_fails_with_the_preceding_call`, `a_failure_outlasts_other_updates_and_reads_until_a_version_is_observed`,
-`a_skipped_update_is_no_source_of_a_version` and `an_isolated_update_needs_an_after_that_updates_its_stream`. The property test has the styles `Unrelated` and `Unconditional`.
+**Tests.** `node/src/api/tests/pipelines.rs` has a case for each row, such as `an_after_must_have_made_the_expected_version_through_any_client`,
+`an_append_behind_a_cancelled_one_awaits_the_call_before_that_one` and `the_retry_of_an_older_update_does_not_hide_a_failure`. In the property test `pipeline_programs.rs`, a call may wait only while
+its own `after` has no entry. `mixed_pipelines.rs` mixes appends, wrong `after`s, shuffled batches and repetitions, with a limit of 8 pending requests.
 
-**Cost.** Separate updates of one stream without a statement take one round trip each. After a failed conditional update, an append needs `version_observed`, also if the caller
-has read that error. At the gateway, an update with `after` takes a look-up, and up to 1 s more if it arrives before its predecessor is recorded. A client keeps two more maps of at most 131,072 entries.
-
-**Second attempt.** A model-made test of that fix found two more cases, both regressions from release 0.4.0.
-
-| Case | Fix | Test, which fails without it |
-|---|---|---|
-| `after` named an older update of the stream, such as its creation | Only an update that makes the expected version is a statement. The gateway refuses one that makes a lower version | `an_older_update_is_no_source_of_a_version`, `an_isolated_update_needs_an_after_that_makes_its_version` |
-| An append passed a refused update while that was pending, and so the rejected creation before it | The search continues behind a refused update, as it did behind a completed one | `an_append_behind_a_refused_update_awaits_the_call_before_that_one` |
-| That change made a retry with an expected version await its own successor, if its `after` named an append | A retry passes the appends behind its first call | `a_retry_does_not_await_the_append_behind_its_first_call` |
-
-**Still open.** The rules have again grown by cases. The common cause is that a call's result does not always imply those of its predecessors.
-
-- The gateway does not know which version an update without an expected version has made, so it accepts that as any version's source.
-- An SDK client that has no earlier update of the stream accepts any `after`.
-- By reading: an append passes a cancelled pending append, and with it that one's predecessor.
-- An ordered Python client that skips an unsent update keeps that stream as a source: see [K920](bug-k920-unsent-changed-update.md).
-- An update without an expected version does not wait for a pending one, other than a creation, whose `after` names no update of its client: that `after` may lead to the later call.
-  The expected failure is `an_update_without_an_expected_version_awaits_one_with_an_unrelated_after`.
-- The gateway has no order of calls, so it cannot refuse an update without an expected version behind a failure.
-- Only the preceding call counts. If another task of the client records an update of the stream in between, the successor follows that one.
+**Cost.** An expected version with an unrelated `after` now needs `version_observed`. An `after` that another client has submitted takes a look-up, and up to 1 s more if it is not recorded yet.
+After a failed update with an expected version, an append needs `version_observed`, also if the caller has read that error: the calls are those of a pipeline.

@@ -4,11 +4,13 @@
 
 **Symptom.** `submit_many([update 1 with after = update 0, update 0])` had no outcome until update 1 expired.
 
-**Cause.** Update 0 counted as a competitor of update 1, and so awaited its outcome.
+**Cause.** Update 0 awaited its predecessor in the batch, whose `after` waited for it.
 
-**Fix.** A batch's last update of a stream is no predecessor of a record that it may wait for: it depends on an `after` that names no earlier update, and it expects a higher version or names that record.
-It stays the last one, so later updates still build on it. If the updates have no expected versions, only an `after` that names the record directly is detected.
+**Failed attempt.** A flag marked the calls whose `after` might name a later one, and the expected versions decided. Without versions it found only a direct `after`.
 
-**Test.** `no_update_waits_for_one_whose_after_leads_to_it` submits three updates in every other order.
+**Fix.** The client knows which id each of its calls waits for (`ordering/wait_graph.rs`). An update skips a preceding one from which those edges lead to itself.
 
-**Cost.** An update with a lower version that follows such an update needs a statement of its own.
+**Tests.** `no_update_waits_for_one_whose_after_leads_to_it` submits three updates in every other order, and `mixed_pipelines.rs` shuffles up to six.
+
+**Cost.** An update that waits behind a call with an `after` follows the edges again after 20 ms, doubling to 1 s. A batch whose order contradicts an `after` that another client
+has submitted still waits until it expires, like any cycle that a caller states.

@@ -1,14 +1,16 @@
-# K920 (open): `after` ignores the content of an update that its batch never sent
+# K920: the client never learned of an update that its batch did not send
 
 **Found by.** A model-made test on real processes. Release 0.4.0 fails too.
 
-**Symptom.** A repeated `submit_many` of the Python SDK raises before it reaches a changed update. A later call names that id as `after`, and is recorded on the old content.
+**Symptoms.** A repeated `submit_many` of the Python SDK raised before it reached a changed update. A later call named that id as `after`, and was recorded on the old content.
+After an ordered client had skipped such an update, the next one could apply to a rival's version.
 
-**Cause.** `QueuedRecords::drop` (`python/src/call_queue.rs`) reports unsent ids through `fail_record`, which does nothing outside ordered mode. The client so never learns of those
-updates, and they do not count as [preceding calls](bug-k915-k916-k917-unstated-stream-updates.md) either.
+**Cause.** `QueuedRecords` reported only the ids of unsent records, and only in ordered mode. A call that was cancelled or failed to sign also lost its content.
 
-In ordered mode `fail_record` lists only the id, so a skip of it resets no stream, and the next update can apply to a rival's version. That case has no test.
+**Fix.** `SubmissionBatch::fail_record` takes the record, as a call that is cancelled at once. Of every call that is not recorded, the client keeps the content with a digest for its
+payload, and the ids that it builds on. A successor compares those with the ledger once its `after` is recorded. In ordered mode, a skip resets the streams of the record, or all if it could not be built.
 
-**Fix.** None was attempted. The client needs a call that registers an unsent update, and compares its content with the ledger before it admits a successor.
+**Tests.** `test_after_covers_the_content_of_an_update_that_its_batch_did_not_send`, `test_a_skipped_update_that_was_never_sent_is_no_source_of_a_version`,
+`after_covers_the_content_of_a_cancelled_call_and_of_its_predecessor` and `an_ordered_update_is_no_source_of_a_version_once_it_has_left_the_order`.
 
-**Test.** The expected failure `test_after_covers_the_content_of_an_update_that_its_batch_did_not_send`.
+**Cost.** A few hundred bytes for each of up to 131,072 such calls; not measured.

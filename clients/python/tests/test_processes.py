@@ -203,6 +203,23 @@ gc.collect()
     assert run_program(devnet, "callback", source) == "b'paid'"
 
 
+def test_a_task_factory_that_wraps_coroutines_does_not_stop_the_callback(devnet: Devnet) -> None:
+    source = """
+def create_wrapped_task(loop, coroutine, **options):
+    async def await_coroutine():
+        return await coroutine
+
+    return asyncio.Task(await_coroutine(), loop=loop, **options)
+
+async def submit_record():
+    asyncio.get_running_loop().set_task_factory(create_wrapped_task)
+    return await AsyncClient(consortium, signer).submit(build_record())
+
+print(asyncio.run(submit_record()).entry.request.payload)
+"""
+    assert run_program(devnet, "callback", source) == "b'paid'"
+
+
 def test_several_event_loops_share_a_client_or_fail_at_once(
     devnet: Devnet, signer_type: str
 ) -> None:

@@ -1,9 +1,9 @@
 """Records with conditions."""
 
 import asyncio
-import contextlib
 import itertools
 import pickle
+import time
 from collections.abc import Awaitable
 from dataclasses import replace
 from typing import Any
@@ -13,6 +13,7 @@ import pytest
 from devnet import REPOSITORY, Devnet
 from kiravale import (
     AsyncClient,
+    ClientConfig,
     ConflictError,
     Entry,
     EntryKind,
@@ -208,7 +209,6 @@ def test_an_observed_version_passes_a_failure_but_not_in_its_batch(devnet: Devne
         client.submit(second)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K920")
 def test_after_covers_the_content_of_an_update_that_its_batch_did_not_send(devnet: Devnet) -> None:
     first, second = build_pipeline("unsent", 2)
     padding = [build_record() for _ in range(200)]
@@ -222,6 +222,36 @@ def test_after_covers_the_content_of_an_update_that_its_batch_did_not_send(devne
                     replace(first, payload=b"new"),
                 ]
             )
-        with contextlib.suppress(PredecessorFailedError):
+        with pytest.raises(PredecessorFailedError):
             client.submit(second)
         assert client.get_stream("unsent").version == 1
+
+
+@pytest.mark.parametrize("cause", ["unsent", "other type error", "own type error"])
+def test_a_skipped_update_that_was_never_sent_is_no_source_of_a_version(
+    devnet: Devnet, cause: str
+) -> None:
+    name = f"skipped {cause}"
+    creation = build_record(StreamUpdate(name, 0, "anyone"))
+    first, second = (build_record(StreamUpdate(name, it)) for it in [1, 2])
+    text_payload: Any = "text"
+    batch = {
+        "unsent": [
+            replace(build_record(), trade_id="invalid "),
+            *(build_record() for _ in range(200)),
+            first,
+        ],
+        "other type error": [replace(build_record(), payload=text_payload), first],
+        "own type error": [replace(first, payload=text_payload)],
+    }[cause]
+    config = ClientConfig(is_ordered=True)
+    with devnet.open_client(config=config) as client, devnet.open_client("client-1") as rival:
+        client.submit(creation)
+        rival.submit(build_record(StreamUpdate(name)))
+        with pytest.raises((FormatError, TypeError)):
+            client.submit_many(batch)
+        while first.request_id not in client.get_failed_request_ids():
+            time.sleep(0.01)
+        client.skip_failed_records(client.get_failed_request_ids())
+        with pytest.raises(FormatError, match="version_observed"):
+            client.submit(second)

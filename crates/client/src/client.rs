@@ -1,7 +1,9 @@
 //! The client of one key.
 
+mod capacity;
 mod chained_calls;
 mod isolated_calls;
+mod update_calls;
 
 use std::sync::Arc;
 
@@ -14,13 +16,16 @@ use kiravale_types::{
     RequestContent, RequestId, RequestKey, Role, Timestamp, ValidatorIndex,
 };
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
-pub use self::chained_calls::SubmissionBatch;
+pub(crate) use self::capacity::CallPermit;
+use self::capacity::Capacity;
+pub use self::capacity::compute_waiting_share;
+pub use self::update_calls::SubmissionBatch;
 use crate::connection::Identity;
 use crate::encryption::EncryptionError;
 use crate::evidence::submit_evidence;
-use crate::ordering::{Chains, Dependency, Scope};
+use crate::ordering::{Admission, BatchOrder, Chains, Dependency, Scope};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SignedRecord, SubmissionTask};
 use crate::validator_client::ConnectionPool;
@@ -54,8 +59,9 @@ pub struct Record {
     /// Up to 8 streams that the record updates. If a condition of one fails, none changes, and the
     /// submission ends with [`Error::StreamRejected`].
     pub streams: Vec<StreamUpdate>,
-    /// States that a certificate or a read has shown each expected version. An expected version above 0
-    /// needs this, `after`, or an earlier update of its stream in a [`SubmissionBatch`] or in ordered mode.
+    /// States that a certificate or a read has shown each expected version, and that an update without one
+    /// applies to any version. Without it, an expected version above 0 must be made by the record in `after`,
+    /// or follow an update of its stream in a [`SubmissionBatch`] or in ordered mode.
     pub version_observed: bool,
     /// The members and auditors for whom the payload is encrypted, besides the sender's member.
     pub recipients: Option<Vec<String>>,
@@ -68,7 +74,7 @@ struct Shared {
     reader: Arc<Reader>,
     /// Each job holds a permit of `capacity`, which bounds this queue.
     jobs: mpsc::UnboundedSender<Job>,
-    capacity: Arc<Semaphore>,
+    capacity: Capacity,
     chains: Arc<Chains>,
     /// Makes calls wait for `capacity` in the order of their chain. Otherwise later records could
     /// hold every permit while they wait for an earlier one.
@@ -204,12 +210,10 @@ impl Client {
     }
 
     fn start_submitter(reader: Arc<Reader>, chains: Arc<Chains>, home_member: String) -> Self {
-        let permit_count = reader.pool.identity.config.max_pending_requests;
-        let capacity = Semaphore::new(permit_count.min(Semaphore::MAX_PERMITS));
+        let capacity = Capacity::new(reader.pool.identity.config.max_pending_requests);
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         tokio::spawn(SubmissionTask::new(reader.clone(), home_member).run(job_receiver));
-        let (capacity, call_order) = (Arc::new(capacity), Mutex::new(()));
-        let lifetime = watch::Sender::new(());
+        let (call_order, lifetime) = (Mutex::new(()), watch::Sender::new(()));
         Self(Arc::new(Shared { reader, jobs, capacity, chains, call_order, lifetime }))
     }
 
@@ -225,15 +229,13 @@ impl Client {
     }
 
     /// Signs and queues `record` like [`Client::submit`], without waiting for its outcome. It
-    /// waits while `max_pending_requests` submissions are pending. It fails only if `record` is
-    /// invalid or cannot be signed: the [`Submission`] returns every other error.
+    /// waits while `max_pending_requests` submissions are pending, of which those that wait for a
+    /// predecessor may be three quarters. It fails only if `record` is invalid or cannot be signed: the
+    /// [`Submission`] returns every other error.
     ///
-    /// If the `after` of a stream update names another of this client, it builds on the content of that
-    /// call, and fails with [`Error::PredecessorFailed`] if that is rejected, expires or conflicts. An update
-    /// without `version_observed` whose `after` names none of its stream awaits this client's preceding
-    /// update of that stream, and fails with it (`docs/streams.md`, "Pipelining").
+    /// `docs/streams.md`, "Pipelining", states what a stream update builds on.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        self.queue_record(record, Scope::Call(None)).await
+        self.queue_record(record, None).await
     }
 
     /// In ordered mode, returns the ids of the failed and refused records, in the order in which
@@ -246,7 +248,7 @@ impl Client {
     /// later record passes one that the caller could not build.
     pub fn fail_record(&self, request_id: RequestId) {
         if self.get_identity().config.is_ordered {
-            self.0.chains.fail_record(request_id);
+            self.0.chains.fail_record(request_id, None);
         }
     }
 
@@ -258,7 +260,7 @@ impl Client {
 
     /// Like [`Client::start_submission`], for a row of a file. The rows of each trade are ordered,
     /// except those with `is_recorded`, whose ids are in the ledger. Each update builds on the preceding
-    /// row of its stream, and the first one's version counts as observed. With `is_text`, a record whose
+    /// row of its stream, and its expected version counts as observed. With `is_text`, a record whose
     /// payload differs only in its line ends is the same row.
     pub async fn start_row_submission(
         &self,
@@ -273,22 +275,45 @@ impl Client {
             let submission = self.queue_unordered_record(record).await?;
             return Ok(Submission { record: expected, ignores_line_ends: is_text, ..submission });
         }
-        self.queue_chained_record(record, Scope::Row { is_text }).await
+        self.queue_chained_record(record, Scope::Row { is_text, is_refused: false }).await
     }
 
-    async fn queue_record(&self, record: Record, scope: Scope) -> Result<Submission, Error> {
+    /// Like [`Client::start_row_submission`], for a row that is not sent. It ends like one behind a failed
+    /// row of its trade, and so do the rows that follow it or build on it.
+    pub async fn start_refused_row(
+        &self,
+        record: Record,
+        is_text: bool,
+    ) -> Result<Submission, Error> {
+        self.queue_chained_record(record, Scope::Row { is_text, is_refused: true }).await
+    }
+
+    async fn queue_record(
+        &self,
+        record: Record,
+        batch: Option<&Mutex<BatchOrder>>,
+    ) -> Result<Submission, Error> {
         if self.get_identity().config.is_ordered {
             self.queue_chained_record(record, Scope::Ordered).await
         } else if !record.streams.is_empty() {
-            self.queue_chained_record(record, scope).await
+            self.queue_update(record, batch).await
         } else {
             self.queue_unordered_record(record).await
         }
     }
 
     pub(crate) async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
-        let permit = self.0.capacity.clone().acquire_owned().await.map_err(|_| Error::Closed)?;
-        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit.into()))
+        let permit = match record.after {
+            None => self.0.capacity.acquire_permit().await,
+            Some(_) => {
+                record.check_after()?;
+                let mut admission = Admission::new(self.0.chains.clone(), Arc::new(record.clone()));
+                let mut permit = Box::pin(self.0.capacity.admit_record(&mut admission)).await;
+                permit.wait_guard = Some(admission.into_wait_guard());
+                permit.into()
+            }
+        };
+        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit))
     }
 
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
@@ -300,13 +325,11 @@ impl Client {
                 consortium.check_author(signer.get_public_key(), request.get_kind())?;
                 request.get_kind().check_trade_id(request.get_trade_id())?;
                 request.verify_payload()?;
-                let permit = self.0.capacity.clone().try_acquire_owned();
-                permit.map_err(|_| Error::QueueFull(config.max_pending_requests))
+                let permit = self.0.capacity.try_acquire_permit();
+                permit.ok_or(Error::QueueFull(config.max_pending_requests))
             });
         match permit {
-            Ok(permit) => {
-                self.queue_job(SignedRecord { request, selected_keys: None }, permit.into())
-            }
+            Ok(permit) => self.queue_job(SignedRecord { request, selected_keys: None }, permit),
             Err(error) => Submission::from_outcome(Err(error)),
         }
     }
@@ -430,7 +453,7 @@ impl Client {
         Box::pin(self.resolve_member_names(resolve)).await
     }
 
-    fn queue_job(&self, record: SignedRecord, permit: Arc<OwnedSemaphorePermit>) -> Submission {
+    fn queue_job(&self, record: SignedRecord, permit: Arc<CallPermit>) -> Submission {
         let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
         let _ = self.0.jobs.send(Job::new(record, Recipient::Caller(caller, permit)));

@@ -39,9 +39,9 @@ use crate::{ClientConfig, Connector, Consortium, Error, Replica, Signer, Transpo
 
 /// Without a buffer, rustls reads 4 KiB per system call.
 const READ_BUFFER_BYTES: usize = 32 << 10;
-/// The unread bytes of every stream count against it, so it leaves room for the other calls while
-/// the caller reads none of 15 followers.
-const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
+/// The unread bytes of every stream count against it, so it covers all 128 that a validator allows. Only
+/// the window of each stream then limits its memory, and an unread one blocks no other.
+const CONNECTION_WINDOW_BYTES: u32 = 128 * STREAM_WINDOW_BYTES;
 /// A connection that is silent for this long is sent a ping, and closed if that stays unanswered
 /// for as long again.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);

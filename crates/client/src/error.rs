@@ -69,11 +69,12 @@ pub enum Error {
          if a stream update does not build on this client's preceding one, set `version_observed`"
     )]
     PredecessorFailed,
-    /// The request was not sent: it does not state which record makes its expected version of this stream.
+    /// The request was not sent: it does not state which version of this stream it builds on.
     #[error(
-        "expected_version of stream {0:?} is above 0, and no earlier update of a batch or an ordered \
-         client makes it: set `after` to the record that does, or set `version_observed` if a \
-         certificate or a read has shown that version"
+        "the update of stream {0:?} builds on no stated version: it follows no update of that stream \
+         in a batch or an ordered client, and `after` names none that makes the version. Set `after` \
+         to the record that does, or set `version_observed` if a certificate or a read has shown \
+         expected_version, or if any version will do"
     )]
     VersionSource(String),
     /// The request was not sent.

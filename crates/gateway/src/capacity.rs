@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use kiravale_client::compute_waiting_share;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -21,6 +22,9 @@ pub(crate) struct Capacity {
     pub pending_records: Limit,
     /// The bodies of those records, and of those being uploaded.
     pub pending_bytes: Limit,
+    /// The shares of both limits for the records whose `after` may be missing.
+    pub waiting_records: Limit,
+    pub waiting_bytes: Limit,
     pub reads: Limit,
     pub event_streams: Limit,
     pub connections: Limit,
@@ -39,6 +43,14 @@ impl Capacity {
         Self {
             pending_records: Limit::new("pending_records", max_pending_records),
             pending_bytes: Limit::new("pending_bytes", MAX_PENDING_BYTES),
+            waiting_records: Limit::new(
+                "records that wait for `after`",
+                compute_waiting_share(max_pending_records),
+            ),
+            waiting_bytes: Limit::new(
+                "bytes that wait for `after`",
+                compute_waiting_share(MAX_PENDING_BYTES),
+            ),
             reads: Limit::new("reads", MAX_READ_COUNT),
             event_streams: Limit::new("event_streams", MAX_EVENT_STREAM_COUNT),
             connections: Limit::new("connections", MAX_CONNECTION_COUNT.min(descriptor_count)),
@@ -46,7 +58,7 @@ impl Capacity {
     }
 
     pub fn list_limits(&self) -> [&Limit; 5] {
-        let Self { pending_records, pending_bytes, reads, event_streams, connections } = self;
+        let Self { pending_records, pending_bytes, reads, event_streams, connections, .. } = self;
         [pending_records, pending_bytes, reads, event_streams, connections]
     }
 }

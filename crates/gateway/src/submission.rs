@@ -30,7 +30,7 @@ const STREAM_FIELD_NAMES: [&str; 5] =
 struct AdmittedRecord {
     record: Record,
     certificate_form: CertificateForm,
-    permits: [OwnedSemaphorePermit; 2],
+    permits: Vec<OwnedSemaphorePermit>,
 }
 
 /// The body of the statuses 200 and 409.
@@ -92,7 +92,34 @@ async fn admit_record(
         .map_err(|_| build_upload_error(format!("timeout after {UPLOAD_TIMEOUT:?}")))??;
     let record = parse_keyed_record(request_id, &json).map_err(ApiError::new_invalid)?;
     check_stream_fields(&json).map_err(ApiError::new_invalid)?;
-    Ok(AdmittedRecord { record, certificate_form, permits: [record_permit, byte_permits] })
+    let mut permits = vec![record_permit, byte_permits];
+    permits.extend(context.limit_wait(acquire_waiting_share(context, &record, json.len())).await?);
+    Ok(AdmittedRecord { record, certificate_form, permits })
+}
+
+/// Records that wait for their `after` must leave capacity for it. Beyond their share, a record is admitted
+/// only if the ledger holds that id or its own.
+async fn acquire_waiting_share(
+    Context { capacity, client, .. }: &Context,
+    record: &Record,
+    byte_count: usize,
+) -> Result<Vec<OwnedSemaphorePermit>, ApiError> {
+    let Some(after) = record.after else { return Ok(Vec::new()) };
+    let acquire_permits = || {
+        Ok(vec![
+            capacity.waiting_records.acquire_permits(1)?,
+            capacity.waiting_bytes.acquire_permits(byte_count)?,
+        ])
+    };
+    let result = acquire_permits();
+    for request_id in [after, record.request_id].into_iter().filter(|_| result.is_err()) {
+        match client.find_request(request_id).await {
+            Ok(records) if records.is_empty() => {}
+            Ok(_) | Err(Error::StreamRejected(_)) => return Ok(Vec::new()),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    result
 }
 
 /// Fails if a field of a stream update is `null`. A file's row may so omit a value, but a caller's unset

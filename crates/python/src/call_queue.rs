@@ -10,7 +10,6 @@ use std::vec;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_immediate, ready};
 use kiravale_client::{Client, Error, Record, Submission, SubmissionBatch};
-use kiravale_types::RequestId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::unconstrained;
@@ -23,12 +22,11 @@ enum Slot {
     /// Dropping the sender tells the call that it is the first.
     Active(Option<oneshot::Sender<()>>),
     /// The records of a cancelled or failed call. They count as failed once the slot is the first.
-    Ended(Vec<RequestId>),
+    Ended(SubmissionBatch, Vec<Record>),
 }
 
 /// The records of one call that the client has not received yet.
 pub struct QueuedRecords {
-    client: Client,
     batch: SubmissionBatch,
     records: vec::IntoIter<Record>,
     slot: Option<(Arc<CallQueue>, u64)>,
@@ -37,14 +35,14 @@ pub struct QueuedRecords {
 
 impl QueuedRecords {
     pub fn new(
-        client: Client,
+        client: &Client,
         records: Vec<Record>,
         queue: &Arc<CallQueue>,
         is_ordered: bool,
     ) -> Self {
         let has_updates = records.iter().any(|record| !record.streams.is_empty());
         let (batch, records) = (client.start_batch(), records.into_iter());
-        let mut queued = Self { client, batch, records, slot: None, earlier_calls: None };
+        let mut queued = Self { batch, records, slot: None, earlier_calls: None };
         if is_ordered || has_updates {
             let mut slots = queue.0.lock();
             let last_number = slots.last_key_value().map(|(&number, _)| number);
@@ -76,7 +74,7 @@ impl QueuedRecords {
         // The first poll fixes the record's index in the order.
         let result = poll_immediate(&mut call).await;
         if self.is_empty() {
-            self.leave_queue(Vec::new());
+            self.leave_queue();
         }
         Some(result.map_or(call, |result| ready(result).boxed()))
     }
@@ -85,14 +83,17 @@ impl QueuedRecords {
         self.start_next_record().await.expect("the call has one record").await
     }
 
-    pub fn leave_queue(&mut self, failed_ids: Vec<RequestId>) {
+    /// The remaining records count as failed.
+    fn leave_queue(&mut self) {
         let Some((queue, number)) = self.slot.take() else { return };
         let mut slots = queue.0.lock();
-        slots.insert(number, Slot::Ended(failed_ids));
+        slots.insert(number, Slot::Ended(self.batch.clone(), self.records.by_ref().collect()));
         while let Some(mut first) = slots.first_entry() {
             match first.get_mut() {
                 Slot::Active(sender) => return *sender = None,
-                Slot::Ended(ids) => ids.iter().for_each(|&id| self.client.fail_record(id)),
+                Slot::Ended(batch, records) => {
+                    records.drain(..).for_each(|it| batch.fail_record(it))
+                }
             }
             first.remove();
         }
@@ -101,6 +102,6 @@ impl QueuedRecords {
 
 impl Drop for QueuedRecords {
     fn drop(&mut self) {
-        self.leave_queue(self.records.as_slice().iter().map(|it| it.request_id).collect());
+        self.leave_queue();
     }
 }

@@ -174,12 +174,10 @@ impl Client {
         Ok((state.runtime.spawn_call(call.boxed()), is_queued))
     }
 
-    fn fail_records(&self, request_ids: Vec<[u8; 16]>) -> PyResult<()> {
+    fn fail_records(&self, records: Vec<RecordArgument>) -> PyResult<()> {
         let state = self.get_state()?;
         let _context = state.runtime.enter_context();
-        state
-            .queue_records(Vec::new())
-            .leave_queue(request_ids.into_iter().map(RequestId).collect());
+        drop(state.queue_records(records));
         Ok(())
     }
 
@@ -358,7 +356,7 @@ impl Client {
 impl OpenClient {
     fn queue_records(&self, records: Vec<RecordArgument>) -> QueuedRecords {
         let records = records.into_iter().map(|record| record.0).collect();
-        QueuedRecords::new(self.client.clone(), records, &self.call_queue, self.is_ordered)
+        QueuedRecords::new(&self.client, records, &self.call_queue, self.is_ordered)
     }
 }
 

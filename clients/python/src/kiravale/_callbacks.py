@@ -89,7 +89,8 @@ class CallbackRunner:
         # Python must report neither a coroutine that never started nor a pending task.
         coroutine = sign_after_first_step()
         coroutine.send(None)
-        task = loop.create_task(coroutine)
+        # A task factory may await the coroutine, which Python refuses for one that has started.
+        task = asyncio.Task(coroutine, loop=loop)
         task._log_destroy_pending = False  # type: ignore[attr-defined]
         task.add_done_callback(partial(self._remove_task, request_id, request))
         self._signing_tasks[request_id] = request, task

@@ -113,12 +113,12 @@ class Session:
         return error
 
     def encode_records(self, records: list[Record]) -> list[_values.EncodedRecord]:
-        """If one has a wrong type, none is sent, and in ordered mode all count as failed."""
+        """If one has a wrong type, none is sent, and all count as failed."""
         try:
             return list(map(_values.encode_record, records))
         except (TypeError, FormatError):
-            request_ids = [it.request_id.bytes for it in records if isinstance(it, Record)]
-            self.native.fail_records(request_ids)
+            unsent = [it for it in records if isinstance(it, Record)]
+            self.native.fail_records(list(map(_values.encode_unsent_record, unsent)))
             raise
 
     def skip_failed_records(self, request_ids: UUID | Iterable[UUID]) -> None:

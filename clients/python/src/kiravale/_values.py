@@ -59,6 +59,14 @@ def encode_record(record: Record) -> EncodedRecord:
     )
 
 
+def encode_unsent_record(record: Record) -> EncodedRecord:
+    """Of a record that cannot be encoded, it returns an invalid one with the same id."""
+    try:
+        return encode_record(record)
+    except (TypeError, errors.FormatError):
+        return encode_record(Record(EntryKind.PAYMENT_RELEASE, "", b"", record.request_id))
+
+
 def _encode_update(update: StreamUpdate) -> dict[str, object]:
     version, writers = check_type("stream", update, StreamUpdate).expected_version, update.writers
     if writers is not None and writers not in ("nobody", "anyone"):

@@ -96,7 +96,8 @@ class Record:
     #: The names for whom it is encrypted, besides the sender's member.
     recipients: Sequence[str] | None = field(default=None, hash=False)
     #: States that a certificate or a read has shown each expected version. One above 0 needs this,
-    #: `after`, or an earlier update of its stream in the same `submit_many` or in ordered mode.
+    #: an `after` that makes it, or an earlier update of its stream in the same `submit_many` or in
+    #: ordered mode. An update without one then applies to any version.
     version_observed: bool = field(default=False, kw_only=True)
     #: States that every member may read it. With `encryption_keys`, it needs this or `recipients`.
     is_plain: bool = field(default=False, kw_only=True)

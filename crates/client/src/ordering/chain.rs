@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use kiravale_types::{CommitCertificate, RequestId};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use super::failed_records::FailedRecords;
 use super::refused_updates::RefusedUpdate;
+use crate::client::CallPermit;
 use crate::encryption::generate_secret;
 use crate::outcome::{Outcome, send_outcome};
 use crate::submission::{Job, SignedRecord};
@@ -74,7 +75,7 @@ pub(crate) struct Dependency {
 
 pub(super) struct SignedRequest {
     pub record: SignedRecord,
-    pub _permit: Arc<OwnedSemaphorePermit>,
+    pub _permit: Arc<CallPermit>,
     pub jobs: mpsc::WeakUnboundedSender<Job>,
 }
 
@@ -176,6 +177,7 @@ impl Chain {
             is_sent: false,
             callers: vec![caller],
         };
+        self.sent_end = self.sent_end.min(number);
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
     }

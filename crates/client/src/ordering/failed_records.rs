@@ -28,6 +28,8 @@ pub(super) struct FailedRecords {
 #[derive(Default)]
 struct FailedUpdate {
     stream_names: HashSet<String>,
+    /// Whether a caller could not build a record with this id, which may update any stream.
+    has_unknown_streams: bool,
     /// The record of the only listed call with this id. It is empty after a second call.
     sole_record: Weak<Record>,
 }
@@ -74,7 +76,7 @@ impl FailedRecords {
     pub fn add_update(&mut self, record: &Arc<Record>) {
         if self.ranks.contains_key(&record.request_id) {
             let update = self.updates.entry(record.request_id).or_default();
-            let is_first = update.stream_names.is_empty();
+            let is_first = update.stream_names.is_empty() && !update.has_unknown_streams;
             update.sole_record = if is_first { Arc::downgrade(record) } else { Weak::new() };
             update.stream_names.extend(record.streams.iter().map(|it| it.name.clone()));
         }
@@ -88,10 +90,23 @@ impl FailedRecords {
         }
     }
 
-    /// Removes `request_id`, and returns the names of the streams that its calls update.
-    pub fn remove_id(&mut self, request_id: RequestId) -> HashSet<String> {
+    /// Adds a call whose record is unknown, if its id is listed.
+    pub fn add_unknown_record(&mut self, request_id: RequestId) {
+        if self.ranks.contains_key(&request_id) {
+            let update = self.updates.entry(request_id).or_default();
+            (update.has_unknown_streams, update.sole_record) = (true, Weak::new());
+        }
+    }
+
+    /// Returns the streams that the listed calls with `request_id` update, or `None` if those are unknown.
+    pub fn list_stream_names(&self, request_id: RequestId) -> Option<HashSet<String>> {
+        let Some(update) = self.updates.get(&request_id) else { return Some(HashSet::new()) };
+        (!update.has_unknown_streams).then(|| update.stream_names.clone())
+    }
+
+    pub fn remove_id(&mut self, request_id: RequestId) {
         self.remove_rank(request_id);
-        self.updates.remove(&request_id).unwrap_or_default().stream_names
+        self.updates.remove(&request_id);
     }
 
     fn remove_rank(&mut self, request_id: RequestId) {

@@ -1,12 +1,20 @@
-//! Ordered mode, files and pipelined stream updates. A record joins a chain when its call begins, and
-//! its `after` keeps it from committing before an earlier record of that chain.
+//! Ordered mode, files and pipelined stream updates. The `after` of a record in a chain keeps it from
+//! committing before an earlier record of that chain.
+//!
+//! A row, or a record of an ordered client, joins its chain when its call begins. Any other update joins one
+//! when its [`Admission`] lets it.
 
+mod admission;
+mod batch_order;
 mod chain;
-mod earlier_updates;
 mod failed_records;
+mod ordered_streams;
+mod prerequisites;
 mod recent_map;
 mod refused_updates;
+mod stream_order;
 mod updates;
+mod wait_graph;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,18 +23,25 @@ use std::time::Duration;
 use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
+pub(crate) use self::admission::{Admission, Refusal, Route};
+pub(crate) use self::batch_order::BatchOrder;
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
+use self::ordered_streams::OrderedStreams;
+pub(crate) use self::prerequisites::{Prerequisites, RowPredecessors};
 use self::refused_updates::{RefusedUpdate, RefusedUpdates};
-use self::updates::UpdateIndex;
-pub(crate) use self::updates::{LastUpdates, Predecessors, ResultSender, Scope};
+pub(crate) use self::updates::{Progress, ResultSender};
+use self::updates::{UpdateIndex, UpdateResult};
+use self::wait_graph::WaitGraph;
+pub(crate) use self::wait_graph::WaitGuard;
+use crate::client::CallPermit;
 use crate::outcome::{Outcome, compare_content};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SignedRecord};
-use crate::{Error, Record, Signer};
+use crate::{Error, Record, Signer, Submission};
 
 /// A look-up only saves signatures, so its timeout grows with the number that it can save.
 const MIN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,29 +60,24 @@ pub(crate) enum ChainKey {
     Streams(u64),
 }
 
+/// The order that a call joins when it begins.
+#[derive(Clone, Copy)]
+pub(crate) enum Scope {
+    /// A row of a file. The payload of one that `is_text` may be recorded with other line ends. One that
+    /// `is_refused` ends like a row behind a failed one.
+    Row { is_text: bool, is_refused: bool },
+    /// A call of an ordered client.
+    Ordered,
+}
+
 /// What [`Chains::add_call`] has made of a call.
 pub(crate) struct AddedCall {
     /// `None` if the call needs no request: the id is pending, or a failed record precedes it.
     pub entry: Option<(EntryGuard, Prerequisites)>,
     /// Fails if the record's `after` is invalid, or it does not state what it builds on.
     pub validity: Result<(), Error>,
-    /// Present for a stream update outside ordered mode.
-    pub update: Option<AddedUpdate>,
-}
-
-pub(crate) struct AddedUpdate {
-    pub predecessors: Predecessors,
-    pub result_sender: ResultSender,
-    /// Whether it is valid and has joined the chain of one of `predecessors`, and so fails with any
-    /// earlier entry.
-    pub has_joined_chain: bool,
-}
-
-/// What an entry depends on, and its `after` cannot require. It precedes the entry's signature.
-pub(crate) struct Prerequisites {
-    /// The outcomes of earlier entries of its chain. A failure of those removes it from the chain.
-    earlier_outcomes: Vec<oneshot::Receiver<Outcome>>,
-    predecessors: Predecessors,
+    /// Present for a row with streams.
+    pub update: Option<(ResultSender, RowPredecessors)>,
 }
 
 /// For each chain, the ids to look up.
@@ -76,6 +86,7 @@ type LookupBatch = Vec<(ChainKey, Vec<RequestId>)>;
 pub(crate) struct Chains {
     reader: Arc<Reader>,
     pub runtime: Handle,
+    pub wait_graph: Arc<WaitGraph>,
     signing_permits: Semaphore,
     state: Mutex<State>,
 }
@@ -84,6 +95,8 @@ pub(crate) struct Chains {
 struct State {
     chains: HashMap<ChainKey, Chain>,
     updates: UpdateIndex,
+    rows: BatchOrder,
+    ordered_streams: OrderedStreams,
     refused_updates: RefusedUpdates,
     last_number: u64,
     /// The chains that wait for the next look-up.
@@ -113,17 +126,9 @@ impl ChainKey {
     }
 }
 
-impl Prerequisites {
-    pub fn is_empty(&self) -> bool {
-        self.earlier_outcomes.is_empty() && self.predecessors.is_empty()
-    }
-
-    /// Returns whether the entry may be signed.
-    pub async fn await_admission(self) -> bool {
-        for outcome in self.earlier_outcomes {
-            _ = outcome.await;
-        }
-        self.predecessors.await_admission().await
+impl Scope {
+    pub fn ignores_line_ends(self) -> bool {
+        matches!(self, Self::Row { is_text: true, .. })
     }
 }
 
@@ -133,6 +138,7 @@ impl Chains {
         Arc::new(Self {
             reader,
             runtime: Handle::current(),
+            wait_graph: Arc::default(),
             signing_permits,
             state: Mutex::default(),
         })
@@ -141,90 +147,154 @@ impl Chains {
     /// Registers a call, whose chain sends an outcome to `caller`.
     pub fn add_call(
         self: &Arc<Self>,
-        scope: &Scope,
+        scope: Scope,
         record: &Record,
         caller: oneshot::Sender<Outcome>,
     ) -> AddedCall {
         let state = &mut *self.state.lock();
         state.last_number += 1;
-        let number = state.last_number;
-        let (predecessors, validity) = state.updates.find_predecessors(record, scope, self);
-        let key = match scope {
-            Scope::Ordered => ChainKey::Client,
-            Scope::Row { .. } => ChainKey::Trade(record.trade_id.as_str().into()),
-            Scope::Call(_) => (predecessors.iter_linkable_entries(record))
-                .find(|(key, number)| state.chains.get(key).is_some_and(|it| it.is_last(*number)))
-                .map_or(ChainKey::Streams(number), |(key, _)| key.clone()),
-        };
-        let result_sender = (!record.streams.is_empty()).then(|| {
-            state.updates.insert_call(
-                record,
-                scope,
-                (key.clone(), number),
-                &predecessors,
-                validity.is_ok(),
+        let (mut prerequisites, mut update) = (Prerequisites::default(), None);
+        if let Scope::Ordered = scope {
+            let has_base = |update: &_| state.ordered_streams.has_base(update);
+            let validity = record.check_after().and(record.check_version_source(has_base));
+            let failed_records = &state.chains.entry(ChainKey::Client).or_default().failed_records;
+            let replaced_names =
+                failed_records.list_stream_names(record.request_id).unwrap_or_default();
+            let entry =
+                self.add_entry(state, ChainKey::Client, scope, record, prerequisites, caller);
+            if entry.is_some() {
+                let is_removed = |name: &&String| record.streams.iter().all(|it| it.name != **name);
+                state
+                    .ordered_streams
+                    .remove_streams(Some(replaced_names.iter().filter(is_removed)));
+                validity.iter().for_each(|()| state.ordered_streams.insert_record(record));
+            }
+            return AddedCall { entry, validity, update };
+        }
+        let key = ChainKey::Trade(record.trade_id.as_str().into());
+        if !record.streams.is_empty() {
+            let sender = state.updates.insert_call(
+                state.last_number,
+                record.clone().into(),
+                false,
+                true,
                 self,
-            )
-        });
-        let validity = record.check_after().and(validity);
-        let update = result_sender.flatten().map(|result_sender| AddedUpdate {
-            predecessors: predecessors.clone(),
-            result_sender,
-            has_joined_chain: validity.is_ok()
-                && matches!(key, ChainKey::Streams(first) if first != number),
-        });
-        let entry = self.add_entry(state, key, scope, record, predecessors, caller);
-        AddedCall { entry, validity, update }
+            );
+            let rows = RowPredecessors::find_rows(&state.rows, record);
+            prerequisites.set_rows(&rows, state.chains.get(&key));
+            state.rows.prune_streams();
+            state.rows.insert_call(&record.streams, &sender.call);
+            update = Some((sender, rows));
+        }
+        let entry = self.add_entry(state, key, scope, record, prerequisites, caller);
+        AddedCall { entry, validity: record.check_after(), update }
+    }
+
+    /// Registers the call of an update of an unordered client, as the next one of `batch`. It fails if
+    /// the record's `after` is invalid, or it states no source of an expected version.
+    pub fn add_update(
+        self: &Arc<Self>,
+        record: Arc<Record>,
+        batch: &mut BatchOrder,
+    ) -> Result<(Admission, ResultSender), Error> {
+        let mut admission = Admission::new(self.clone(), record.clone());
+        admission.batch_predecessors =
+            Vec::from_iter(record.streams.iter().map(|it| batch.find_predecessors(it)));
+        let bases = || admission.batch_predecessors.iter().filter_map(|it| it.base.as_ref());
+        let mut sender = {
+            let State { updates, last_number, .. } = &mut *self.state.lock();
+            *last_number += 1;
+            admission.number = Some(*last_number);
+            admission.named_call = record.after.and_then(|it| updates.find_call(it, *last_number));
+            let has_base = bases().next().is_some();
+            updates.insert_call(*last_number, record.clone(), has_base, false, self)
+        };
+        sender.predecessor_ids = bases().map(|it| it.request_id).chain(record.after).collect();
+        let has_base = |update: &_| batch.find_predecessors(update).base.is_some();
+        let (after_check, source_check) =
+            (record.check_after(), record.check_version_source(has_base));
+        batch.insert_call(&record.streams, &sender.call);
+        if after_check.is_err() || source_check.is_err() {
+            // The refusal of a version tells the caller that no order of calls applies to this record.
+            sender.publish_result(UpdateResult::Invalid, after_check.is_ok());
+        }
+        admission.is_retry = sender.is_retry();
+        after_check.and(source_check).map(|()| (admission, sender))
+    }
+
+    /// Makes the update of `sender` an entry of the chain that `route` names, or else of a new one. It returns
+    /// `None` if that chain no longer ends with its predecessor.
+    pub fn add_update_entry(
+        self: &Arc<Self>,
+        sender: &ResultSender,
+        route: &Route,
+        caller: oneshot::Sender<Outcome>,
+    ) -> Option<EntryGuard> {
+        let (number, record) = (sender.call.number, &sender.record);
+        let chains = &mut self.state.lock().chains;
+        let key = match &route.link {
+            Some((key, last_number)) if chains.get(key)?.is_last(*last_number) => key.clone(),
+            Some(_) => return None,
+            None => ChainKey::Streams(number),
+        };
+        let after = record.after.filter(|_| route.link.is_none());
+        chains.entry(key.clone()).or_default().push_entry(number, record, after, false, caller);
+        // An update that joined it could be the one that its `after` waits for.
+        if !route.awaits_after {
+            sender.set_progress(Progress::Chained(key.clone()));
+        }
+        Some(self.build_guard(&key, number, Error::Signer("the call was cancelled".into())))
     }
 
     fn add_entry(
         self: &Arc<Self>,
         State { chains, refused_updates, last_number, .. }: &mut State,
         key: ChainKey,
-        scope: &Scope,
+        scope: Scope,
         record: &Record,
-        predecessors: Predecessors,
+        mut prerequisites: Prerequisites,
         caller: oneshot::Sender<Outcome>,
     ) -> Option<(EntryGuard, Prerequisites)> {
         let (number, chain) = (*last_number, chains.entry(key.clone()).or_default());
-        // The calls of an unordered client share no request and no list of failures.
-        if !matches!(key, ChainKey::Streams(_)) {
-            if let Some(callers) = chain.join_entry(record) {
-                callers.push(caller);
-                return None;
-            }
-            if !chain.is_pending(&record.request_id)
+        if let Some(callers) = chain.join_entry(record) {
+            callers.push(caller);
+            return None;
+        }
+        let is_refused = matches!(scope, Scope::Row { is_refused: true, .. });
+        if is_refused {
+            chain.failed_records.append_id(record.request_id);
+        }
+        if is_refused
+            || !chain.is_pending(&record.request_id)
                 && !chain.failed_records.admit_call(record.request_id)
-            {
-                match record.streams.is_empty() {
-                    true => drop(caller.send(Err(Error::PredecessorFailed))),
-                    false => {
-                        let record = Arc::new(record.clone());
-                        chain.failed_records.add_update(&record);
-                        let update = RefusedUpdate {
-                            request_id: record.request_id,
-                            record: Some(record),
-                            callers: vec![caller],
-                        };
-                        refused_updates.add_updates(vec![update], self);
-                    }
+        {
+            match record.streams.is_empty() {
+                true => drop(caller.send(Err(Error::PredecessorFailed))),
+                false => {
+                    let record = Arc::new(record.clone());
+                    chain.failed_records.add_update(&record);
+                    let update = RefusedUpdate {
+                        request_id: record.request_id,
+                        record: Some(record),
+                        callers: vec![caller],
+                    };
+                    refused_updates.add_updates(vec![update], self);
                 }
-                return None;
             }
+            return None;
         }
         // A request has one `after`, so a row with its own is signed only after its trade's earlier rows.
         let after = record.after.filter(|id| key != ChainKey::Client && !chain.is_pending(id));
-        let prerequisites = Prerequisites {
-            earlier_outcomes: after.map(|_| chain.subscribe_to_outcomes()).unwrap_or_default(),
-            predecessors: predecessors
-                .remove_implied(|(other, number)| *other == key && chain.contains_entry(*number)),
-        };
+        prerequisites.earlier_outcomes =
+            after.map(|_| chain.subscribe_to_outcomes()).unwrap_or_default();
         chain.push_entry(number, record, after, scope.ignores_line_ends(), caller);
-        let cancellation_error = match key {
-            ChainKey::Streams(_) => Error::Signer("the call was cancelled".into()),
-            _ => Error::PredecessorFailed,
-        };
-        Some((self.build_guard(&key, number, cancellation_error), prerequisites))
+        Some((self.build_guard(&key, number, Error::PredecessorFailed), prerequisites))
+    }
+
+    /// Returns `submission`, which then compares the entry of an [`Error::Conflict`] with `record`.
+    pub fn expect_content(&self, submission: Submission, record: &Record) -> Submission {
+        let identity = self.reader.pool.identity.clone();
+        Submission { record: Some(Box::new((record.clone(), identity))), ..submission }
     }
 
     pub fn list_failed_ids(&self) -> Vec<RequestId> {
@@ -236,24 +306,32 @@ impl Chains {
             .unwrap_or_default()
     }
 
-    pub fn fail_record(&self, request_id: RequestId) {
+    /// `record` is present if the caller could build it.
+    pub fn fail_record(&self, request_id: RequestId, record: Option<Record>) {
         let mut state = self.state.lock();
         let chain = state.chains.entry(ChainKey::Client).or_default();
         if !chain.is_pending(&request_id) {
+            if record.as_ref().is_some_and(|it| !it.streams.is_empty()) {
+                // Such an id may be recorded with other content than this call has.
+                chain.failed_records.remove_recorded_id(request_id);
+            }
             chain.failed_records.append_id(request_id);
+            match record {
+                Some(record) if record.streams.is_empty() => {}
+                Some(record) => chain.failed_records.add_update(&record.into()),
+                None => chain.failed_records.add_unknown_record(request_id),
+            }
         }
     }
 
     pub fn skip_failed_records(&self, request_ids: &[RequestId]) {
-        let State { chains, updates, .. } = &mut *self.state.lock();
-        let Some(chain) = chains.get_mut(&ChainKey::Client) else { return };
+        let State { chains, ordered_streams, .. } = &mut *self.state.lock();
+        let Some(Chain { failed_records, .. }) = chains.get_mut(&ChainKey::Client) else { return };
         for &request_id in request_ids {
-            // A rival may have made the versions that the skipped update was to make.
-            chain
-                .failed_records
-                .remove_id(request_id)
-                .iter()
-                .for_each(|it| updates.reset_stream(it));
+            ordered_streams.remove_streams(
+                failed_records.list_stream_names(request_id).as_ref().map(|it| it.iter()),
+            );
+            failed_records.remove_id(request_id);
         }
     }
 
@@ -371,7 +449,7 @@ impl EntryGuard {
     pub fn set_request(
         self,
         record: SignedRecord,
-        permit: Arc<OwnedSemaphorePermit>,
+        permit: Arc<CallPermit>,
         jobs: &mpsc::UnboundedSender<Job>,
     ) {
         self.store_request(SignedRequest { record, _permit: permit, jobs: jobs.downgrade() });
@@ -436,7 +514,10 @@ impl std::fmt::Debug for Chains {
         let state = self.state.lock();
         (formatter.debug_struct("Chains"))
             .field("chain_count", &state.chains.len())
-            .field("update_count", &state.updates.get_pending_count())
+            .field(
+                "update_count",
+                &(state.updates.get_pending_count() + self.wait_graph.get_entry_count()),
+            )
             .finish()
     }
 }

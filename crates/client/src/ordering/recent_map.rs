@@ -18,12 +18,12 @@ impl<K, V> Default for RecentMap<K, V> {
     }
 }
 
-impl<K: Hash + Eq, V: Copy> RecentMap<K, V> {
+impl<K: Hash + Eq, V: Clone> RecentMap<K, V> {
     pub fn get_value<Q: Hash + Eq + ?Sized>(&self, key: &Q) -> Option<V>
     where
         K: Borrow<Q>,
     {
-        self.generations.iter().find_map(|generation| generation.get(key)).copied()
+        self.generations.iter().find_map(|generation| generation.get(key)).cloned()
     }
 
     pub fn insert_value(&mut self, key: K, value: V) {
@@ -34,8 +34,11 @@ impl<K: Hash + Eq, V: Copy> RecentMap<K, V> {
         self.generations[0].insert(key, value);
     }
 
-    pub fn remove_value(&mut self, key: &K) {
-        self.generations.iter_mut().for_each(|generation| _ = generation.remove(key));
+    pub fn remove_value<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<V>
+    where
+        K: Borrow<Q>,
+    {
+        self.generations.iter_mut().find_map(|generation| generation.remove(key))
     }
 }
 

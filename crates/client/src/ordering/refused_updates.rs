@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kiravale_types::{Position, RequestId, RequestKey};
+use kiravale_types::{CommitCertificate, Position, RequestId, RequestKey};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -52,6 +52,18 @@ impl Chains {
         let update = RefusedUpdate { request_id, record: None, callers: vec![sender] };
         self.state.lock().refused_updates.add_updates(vec![update], self);
         receiver.await.unwrap_or(Err(Error::Closed))
+    }
+
+    /// Returns the record or the rejection with `request_id`, or `None` if a quorum's head lacks it.
+    pub async fn find_entry(
+        self: &Arc<Self>,
+        request_id: RequestId,
+    ) -> Result<Option<CommitCertificate>, Error> {
+        match self.look_up_update(request_id).await {
+            Err(Error::Conflict(certificate)) => Ok(Some(*certificate)),
+            Err(Error::PredecessorFailed) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     async fn resolve_refused_updates(self: Arc<Self>) {

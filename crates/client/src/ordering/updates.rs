@@ -1,468 +1,338 @@
-//! Which earlier calls a stream update depends on (`docs/streams.md`, "Pipelining").
-//!
-//! The dependencies follow from the record, its scope and the order of the calls. The outcome then follows
-//! from their [`UpdateResult`]s. A chain only lets the update be sent before those are known.
+//! The calls of stream updates, and what their results mean for the updates that build on them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
+use futures::channel::oneshot;
 use futures::future::{BoxFuture, Shared, ready};
-use kiravale_types::RequestId;
-use kiravale_types::stream::StreamUpdate;
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use kiravale_types::stream::{StreamKey, StreamOutcome, StreamUpdate};
+use kiravale_types::{CommitCertificate, Committee, Digest, Request, RequestId};
+use tokio::sync::watch;
 
-use super::earlier_updates::{EarlierUpdate, EarlierUpdates};
 use super::recent_map::RecentMap;
-use super::{ChainKey, Chains};
-use crate::outcome::Outcome;
+use super::stream_order::{CompletedUpdate, StreamOrder};
+use super::{ChainKey, Chains, Refusal};
+use crate::connection::Identity;
+use crate::outcome::{Outcome, compare_content};
 use crate::{Error, Record};
 
-const MIN_PRUNING_LENGTH: usize = 1024;
+/// The version that a record makes of each stream, by name.
+#[derive(Clone, Default)]
+pub(super) struct Versions(Arc<[(String, u64)]>);
 
-/// The calls among which an update has its predecessors.
-pub(crate) enum Scope {
-    /// A call of an unordered client, with the updates of its batch if it has one.
-    Call(Option<Arc<Mutex<LastUpdates>>>),
-    /// A row of a file. The payload of one that `is_text` may be recorded with other line ends.
-    Row { is_text: bool },
-    /// A call of an ordered client. Its chain implies all of its dependencies.
-    Ordered,
-}
-
-/// What the call of an update means for those that depend on it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum UpdateResult {
+#[derive(Clone)]
+pub(super) enum UpdateResult {
     /// The ledger holds the content of the call, and that of all calls that it builds on.
-    Recorded,
+    Recorded(Versions),
     /// The ledger holds its id, but not that content.
     Diverged,
     /// The ledger holds its rejection.
     Rejected,
-    /// The ledger holds no record with its id.
-    Absent,
-    /// The call says nothing about the ledger: it was invalid, unsigned or cancelled.
-    Undecided,
+    /// The ledger held no entry with its id, and no request of the call can commit.
+    Absent(Arc<Content>),
+    /// The call, or one that it builds on, was unsigned, unsent or cancelled, and so says nothing about the ledger.
+    Undecided(Arc<Content>),
+    /// The record cannot be recorded, so a corrected one may have its id.
+    Invalid,
 }
 
+/// What a call that is not recorded has stated. Another client may record its id.
+pub(super) struct Content {
+    /// Without its payload.
+    record: Record,
+    payload_digest: Digest,
+    /// The ids of the calls that it builds on.
+    pub predecessor_ids: Vec<RequestId>,
+}
+
+/// What the successors of a pending call can do before it has a result.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Progress {
+    Unsent,
+    /// It is an entry of this chain, which a successor may join.
+    Chained(ChainKey),
+    /// A predecessor has failed, so a successor will need the look-up of its own id.
+    Refused,
+}
+
+pub(super) struct UpdateCall {
+    pub number: u64,
+    pub request_id: RequestId,
+    pub after: Option<RequestId>,
+    /// Whether it builds on an update of its batch.
+    pub has_base: bool,
+    /// Whether its id was pending or recorded at its start. If it is recorded, its stream has no new update.
+    pub is_repeated: bool,
+    /// The versions that it makes if it is recorded, with 0 where it expects none.
+    pub versions: Versions,
+    pub progress: watch::Receiver<Progress>,
+    pub result: Shared<BoxFuture<'static, UpdateResult>>,
+}
+
+/// What the `after` of an update names among the calls of its client.
 #[derive(Clone)]
-struct UpdateCall {
-    /// Its chain, and its number there.
-    entry: Option<(ChainKey, u64)>,
-    /// Whether it depends on an `after` that may name a later update of its stream.
-    may_await_later_call: bool,
-    result: Shared<BoxFuture<'static, UpdateResult>>,
+pub(super) enum NamedCall {
+    Pending(Arc<UpdateCall>),
+    Completed(UpdateResult),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Relation {
-    /// The update builds on that one, which precedes it in its batch or file.
-    Base,
-    /// It only awaits that one's outcome, because it expects no later version.
-    Competitor,
-    /// Its `after` names that one.
-    After,
-    /// It states nothing about a stream of which that one is the client's preceding update. If neither
-    /// `is_conditional`, it passes one that is rejected or undecided.
-    Earlier { is_conditional: bool },
-}
-
-/// The calls that one update depends on.
-#[derive(Clone, Default)]
-pub(crate) struct Predecessors(Vec<(UpdateCall, Relation)>);
-
-/// The last update of each stream in a batch or a file.
-#[derive(Default)]
-pub(crate) struct LastUpdates {
-    streams: HashMap<String, LastUpdate>,
-    /// The number of streams at which [`LastUpdates::prune_streams`] is next due.
-    pruning_length: usize,
-}
-
-struct LastUpdate {
-    call: UpdateCall,
-    expected_version: Option<u64>,
-    after: Option<RequestId>,
-    /// What it builds on, and so what a competitor builds on too.
-    base: Option<UpdateCall>,
-}
-
-/// What one client keeps of its earlier updates.
+/// What one client keeps of its updates.
 #[derive(Default)]
 pub(super) struct UpdateIndex {
     /// The last call with each id, until it has a result.
-    pending_calls: HashMap<RequestId, UpdateCall>,
-    /// The ids whose last decided call is not `Recorded`, and those without a decided call.
-    failures: RecentMap<RequestId, UpdateResult>,
-    earlier_updates: EarlierUpdates,
-    rows: LastUpdates,
-    /// In ordered mode, the lowest expected version of each stream, with 0 for none. A skip resets it.
-    lowest_versions: RecentMap<String, u64>,
+    pending_calls: HashMap<RequestId, Arc<UpdateCall>>,
+    /// The number and result of the last valid call with each id, unless that is `Recorded`.
+    failures: RecentMap<RequestId, (u64, UpdateResult)>,
+    /// It saves the look-up of a recorded `after`.
+    recorded_versions: RecentMap<RequestId, Versions>,
+    pub stream_order: StreamOrder,
 }
 
-/// Publishes the result of one call.
+/// Publishes the progress and the result of one call. If it is dropped, the call is undecided.
 pub(crate) struct ResultSender {
-    /// To the later updates of its batch or file.
-    sender: oneshot::Sender<UpdateResult>,
-    /// To those whose `after` names it. If it is undecided, they get the result of `previous_call`.
-    after_sender: oneshot::Sender<UpdateResult>,
-    /// The call before this one with the same id.
-    previous_call: Option<UpdateCall>,
-    request_id: RequestId,
-    entry: (ChainKey, u64),
+    chains: Arc<Chains>,
+    pub(super) call: Arc<UpdateCall>,
+    pub(super) record: Arc<Record>,
+    pub(super) predecessor_ids: Vec<RequestId>,
+    /// Only the later rows of its file depend on a row, so [`UpdateIndex`] lists none.
+    is_row: bool,
+    /// The pending call with the same id that this one hides, unless it is invalid.
+    hidden_call: Option<Arc<UpdateCall>>,
+    progress: watch::Sender<Progress>,
+    result: Option<oneshot::Sender<UpdateResult>>,
 }
 
-impl Scope {
-    pub fn ignores_line_ends(&self) -> bool {
-        matches!(self, Self::Row { is_text: true })
-    }
-}
-
-impl UpdateCall {
-    fn new(
-        entry: Option<(ChainKey, u64)>,
-        result: impl Future<Output = UpdateResult> + Send + 'static,
+impl Versions {
+    /// Returns the versions that the recorded `request` has made of those of `streams` that it updates.
+    pub fn read_request(
+        request: &Request,
+        streams: &[StreamUpdate],
+        committee: &Committee,
     ) -> Self {
-        Self { entry, may_await_later_call: false, result: result.boxed().shared() }
+        let Some(StreamOutcome::Applied(applied)) = request.get_stream_outcome() else {
+            return Self::default();
+        };
+        let find_version = |StreamUpdate { name, .. }: &StreamUpdate| {
+            let stream_id = StreamKey::resolve_name(name, committee).ok()?.get_id();
+            let index = (request.iter_updates())
+                .position(|it| it.compute_stream_id(committee.get_ledger_id()) == stream_id)?;
+            Some((name.clone(), applied.updates.get(index)?.version.0))
+        };
+        Self(streams.iter().filter_map(find_version).collect())
+    }
+
+    /// Returns `None` if the record does not update the stream `name`.
+    pub fn get_version(&self, name: &str) -> Option<u64> {
+        self.0.iter().find(|it| it.0 == name).map(|it| it.1)
     }
 }
 
-impl Predecessors {
-    /// Iterates over the entries behind which `record` may be linked. A link takes the place of its `after`.
-    pub(super) fn iter_linkable_entries(
-        &self,
-        record: &Record,
-    ) -> impl Iterator<Item = &(ChainKey, u64)> {
-        let expected = if record.after.is_some() { Relation::After } else { Relation::Base };
-        self.0.iter().filter(move |it| it.1 == expected).filter_map(|it| it.0.entry.as_ref())
-    }
-
-    /// Returns those for which `is_implied` is false.
-    pub(super) fn remove_implied(mut self, is_implied: impl Fn(&(ChainKey, u64)) -> bool) -> Self {
-        self.0.retain(|(call, _)| !call.entry.as_ref().is_some_and(&is_implied));
-        self
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Waits until the update may be sent with its own `after`, or else returns `false`.
-    pub async fn await_admission(&self) -> bool {
-        for (call, relation) in &self.0 {
-            match (relation, call.result.clone().await) {
-                (Relation::Competitor, _) | (_, UpdateResult::Recorded) => {}
-                // The validators decide it, once any client has recorded that id.
-                (Relation::After, UpdateResult::Undecided) => {}
-                (
-                    Relation::Earlier { is_conditional: false },
-                    UpdateResult::Rejected | UpdateResult::Undecided,
-                ) => {}
-                _ => return false,
-            }
-        }
-        true
-    }
-
-    /// Returns whether an earlier run recorded the update on other content than these calls have.
-    async fn await_divergence(&self) -> bool {
-        for (call, relation) in self.0.iter().filter(|it| it.1 != Relation::Competitor) {
-            match (relation, call.result.clone().await) {
-                (_, UpdateResult::Recorded) => {}
-                (Relation::Base, _) | (_, UpdateResult::Diverged) => return true,
-                _ => {}
-            }
-        }
-        false
-    }
-}
-
-impl LastUpdate {
-    fn is_competitor(&self, update: &StreamUpdate) -> bool {
-        update.expected_version.is_some_and(|it| it <= self.expected_version.unwrap_or(0))
-    }
-
-    /// Returns whether it may wait for `update` of `record`, which then must not wait for it.
-    fn may_follow(&self, record: &Record, update: &StreamUpdate) -> bool {
-        let is_lower = |version| Some(version) < self.expected_version.or(Some(1));
-        self.call.may_await_later_call
-            && (self.after == Some(record.request_id)
-                || update.expected_version.is_some_and(is_lower))
-    }
-}
-
-impl LastUpdates {
-    fn find_last(&self, record: &Record, update: &StreamUpdate) -> Option<&LastUpdate> {
-        self.streams.get(&update.name).filter(|it| !it.may_follow(record, update))
-    }
-
-    fn find_base(&self, record: &Record, update: &StreamUpdate) -> Option<&UpdateCall> {
-        let last = self.find_last(record, update).filter(|_| update.expected_version != Some(0))?;
-        if last.is_competitor(update) { last.base.as_ref() } else { Some(&last.call) }
-    }
-
-    fn find_predecessors(&self, record: &Record) -> Predecessors {
-        let mut predecessors = Vec::new();
-        for update in &record.streams {
-            let competitor = self.find_last(record, update).filter(|it| it.is_competitor(update));
-            predecessors.extend(competitor.map(|it| (it.call.clone(), Relation::Competitor)));
-            predecessors
-                .extend(self.find_base(record, update).map(|it| (it.clone(), Relation::Base)));
-        }
-        Predecessors(predecessors)
-    }
-
-    fn insert_call(&mut self, record: &Record, call: &UpdateCall) {
-        for update @ &StreamUpdate { expected_version, .. } in &record.streams {
-            if self.streams.get(&update.name).is_some_and(|it| it.may_follow(record, update)) {
-                continue;
-            }
-            let (call, base) = (call.clone(), self.find_base(record, update).cloned());
-            let last = LastUpdate { call, expected_version, after: record.after, base };
-            self.streams.insert(update.name.clone(), last);
-        }
-    }
-
-    /// Removes the streams whose last update is recorded. The next row of one then counts as its first,
-    /// which has the same effect.
-    fn prune_streams(&mut self) {
-        if self.streams.len() >= self.pruning_length {
-            let is_recorded = |call: &UpdateCall| {
-                call.result.clone().now_or_never() == Some(UpdateResult::Recorded)
-            };
-            self.streams.retain(|_, last| !is_recorded(&last.call));
-            self.pruning_length = MIN_PRUNING_LENGTH.max(2 * self.streams.len());
-        }
+impl Content {
+    /// Returns whether the record of `certificate` has this content.
+    pub fn is_recorded_in(&self, certificate: CommitCertificate, identity: &Identity) -> bool {
+        let Identity { consortium, config, .. } = identity;
+        let request = &certificate.entry.request;
+        let payload = match self.record.recipients {
+            Some(_) => consortium.decrypt_payload(request, &config.encryption_keys).ok(),
+            None => Some(Bytes::copy_from_slice(request.get_payload())),
+        };
+        payload.filter(|it| Digest::hash_bytes(it) == self.payload_digest).is_some_and(|payload| {
+            compare_content(
+                &Record { payload, ..self.record.clone() },
+                identity,
+                false,
+                certificate,
+            )
+            .is_ok()
+        })
     }
 }
 
 impl UpdateIndex {
     pub fn get_pending_count(&self) -> usize {
-        self.pending_calls.len()
+        self.pending_calls.len() + self.stream_order.get_stream_count()
     }
 
-    /// Returns the calls that `record` depends on, and the result of [`Record::check_version_source`].
-    pub fn find_predecessors(
-        &self,
-        record: &Record,
-        scope: &Scope,
-        chains: &Arc<Chains>,
-    ) -> (Predecessors, Result<(), Error>) {
-        match scope {
-            Scope::Row { .. } => (self.rows.find_predecessors(record), Ok(())),
-            Scope::Ordered => {
-                let has_base = |update: &StreamUpdate| {
-                    let lowest_version = self.lowest_versions.get_value(&update.name);
-                    lowest_version.is_some_and(|it| Some(it) < update.expected_version)
-                };
-                (Predecessors::default(), record.check_version_source(has_base))
-            }
-            Scope::Call(batch) => {
-                let batch = batch.as_ref().map(|it| it.lock());
-                let mut predecessors =
-                    batch.as_ref().map(|it| it.find_predecessors(record)).unwrap_or_default();
-                let call = record.after.and_then(|id| self.find_call(id, chains));
-                predecessors.0.extend(call.map(|it| (it, Relation::After)));
-                let has_base = |update: &_| {
-                    batch.as_ref().is_some_and(|it| it.find_base(record, update).is_some())
-                };
-                let unstated_updates = record.streams.iter().filter(|it| {
-                    !(record.version_observed || has_base(it) || self.has_source_call(record, it))
-                });
-                predecessors.0.extend(
-                    unstated_updates.flat_map(|it| self.find_earlier_calls(record, it, chains)),
-                );
-                (predecessors, record.check_version_source(has_base))
-            }
+    pub fn is_recorded(&self, request_id: RequestId) -> bool {
+        self.recorded_versions.get_value(&request_id).is_some()
+    }
+
+    /// Returns the last valid call with `request_id`. A pending one must precede the call `end_number`.
+    pub fn find_call(&self, request_id: RequestId, end_number: u64) -> Option<NamedCall> {
+        if let Some(call) = self.pending_calls.get(&request_id).filter(|it| it.number < end_number)
+        {
+            return Some(NamedCall::Pending(call.clone()));
         }
+        let failure = self.failures.get_value(&request_id).map(|it| it.1);
+        let find_record =
+            || self.recorded_versions.get_value(&request_id).map(UpdateResult::Recorded);
+        failure.or_else(find_record).map(NamedCall::Completed)
     }
 
-    /// Returns the earlier update of the stream of `update` that the `after` of `record` names.
-    fn find_after_update(&self, record: &Record, update: &StreamUpdate) -> Option<EarlierUpdate> {
-        self.earlier_updates.find_update(&update.name, record.after?)
-    }
-
-    /// Returns whether the `after` of `record` names a call that makes the version that `update` expects.
-    fn has_source_call(&self, record: &Record, update: &StreamUpdate) -> bool {
-        self.find_after_update(record, update).is_some_and(|source| {
-            let next_version = source.expected_version.map(|it| it.saturating_add(1));
-            update.expected_version <= next_version
-        })
-    }
-
-    /// Returns the calls that precede `update` of `record` on its stream, unless they are recorded.
-    fn find_earlier_calls(
-        &self,
-        record: &Record,
-        update: &StreamUpdate,
-        chains: &Arc<Chains>,
-    ) -> Vec<(UpdateCall, Relation)> {
-        let (has_version, mut calls) = (update.expected_version.is_some(), Vec::new());
-        for earlier in self.earlier_updates.iter_updates(record.request_id, update) {
-            let is_conditional = has_version || earlier.is_conditional;
-            let relation = Relation::Earlier { is_conditional };
-            if let Some(call) = self.pending_calls.get(&earlier.request_id) {
-                // Two expected versions show which record comes first.
-                if !call.may_await_later_call || has_version && earlier.expected_version.is_some() {
-                    calls.push((call.clone(), relation));
-                    if is_conditional || !earlier.is_refused() {
-                        break;
-                    }
-                }
-                continue;
-            }
-            match self.failures.get_value(&earlier.request_id) {
-                None => break,
-                Some(UpdateResult::Rejected | UpdateResult::Undecided) if !is_conditional => {}
-                Some(result) => {
-                    calls.push((build_failed_call(earlier.request_id, result, chains), relation));
-                    break;
-                }
-            }
-        }
-        calls
-    }
-
-    /// Makes the next update of the stream `name` in ordered mode state its version's source.
-    pub fn reset_stream(&mut self, name: &String) {
-        self.lowest_versions.remove_value(name);
-    }
-
-    /// Adds the call of the update `record`. It returns `None` if no later call needs its result.
+    /// Adds the call `number` of `record`. The lock of `chains` must be released before the result is dropped.
     pub fn insert_call(
         &mut self,
-        record: &Record,
-        scope: &Scope,
-        entry: (ChainKey, u64),
-        predecessors: &Predecessors,
-        has_version_source: bool,
-        chains: &Arc<Chains>,
-    ) -> Option<ResultSender> {
-        let Scope::Ordered = scope else {
-            let sender = self.insert_unordered_call(record, scope, entry, predecessors, chains);
-            let is_conditional =
-                has_version_source && record.streams.iter().any(|it| it.expected_version.is_some());
-            for update in record.streams.iter().filter(|_| matches!(scope, Scope::Call(_))) {
-                self.earlier_updates.insert_update(record.request_id, update, is_conditional);
-            }
-            return Some(sender);
-        };
-        for StreamUpdate { name, expected_version, .. } in &record.streams {
-            let earlier_version = self.lowest_versions.get_value(name).unwrap_or(u64::MAX);
-            let version = earlier_version.min(expected_version.unwrap_or(0));
-            self.lowest_versions.insert_value(name.clone(), version);
-        }
-        None
-    }
-
-    fn insert_unordered_call(
-        &mut self,
-        record: &Record,
-        scope: &Scope,
-        entry: (ChainKey, u64),
-        predecessors: &Predecessors,
+        number: u64,
+        record: Arc<Record>,
+        has_base: bool,
+        is_row: bool,
         chains: &Arc<Chains>,
     ) -> ResultSender {
-        let has_unknown_after = record.after.is_some()
-            && record.streams.iter().all(|it| self.find_after_update(record, it).is_none());
-        // No update of a stream precedes its creation, and no row names a later one.
-        let may_await_later_call = matches!(scope, Scope::Call(_))
-            && record.streams.iter().any(|it| it.expected_version != Some(0))
-            && (has_unknown_after || predecessors.0.iter().any(|it| it.0.may_await_later_call));
-        let open_channel = || {
-            let (sender, receiver) = oneshot::channel();
-            let result = receiver.map(|it| it.unwrap_or(UpdateResult::Undecided));
-            (
-                sender,
-                UpdateCall { may_await_later_call, ..UpdateCall::new(Some(entry.clone()), result) },
-            )
+        let ((result_sender, result), (progress_sender, progress)) =
+            (oneshot::channel(), watch::channel(Progress::Unsent));
+        let get_version = |update: &StreamUpdate| {
+            (update.name.clone(), update.expected_version.map_or(0, |it| it.saturating_add(1)))
         };
-        let ((sender, call), (after_sender, after_call)) = (open_channel(), open_channel());
-        let (request_id, mut previous_call) = (record.request_id, None);
-        if let Scope::Call(batch) = scope {
-            batch.iter().for_each(|batch| batch.lock().insert_call(record, &call));
-            previous_call = self.find_call(request_id, chains);
-            self.pending_calls.insert(request_id, after_call);
-        } else {
-            self.rows.prune_streams();
-            self.rows.insert_call(record, &call);
+        let call = Arc::new(UpdateCall {
+            number,
+            request_id: record.request_id,
+            after: record.after,
+            has_base,
+            is_repeated: self.pending_calls.contains_key(&record.request_id)
+                || self.is_recorded(record.request_id),
+            versions: Versions(record.streams.iter().map(get_version).collect()),
+            progress,
+            result: result.then(|it| ready(it.unwrap_or(UpdateResult::Invalid))).boxed().shared(),
+        });
+        let mut hidden_call = None;
+        if !is_row {
+            record.streams.iter().for_each(|it| self.stream_order.insert_call(&it.name, &call));
+            hidden_call = self.pending_calls.insert(record.request_id, call.clone());
         }
-        ResultSender { sender, after_sender, previous_call, request_id, entry }
+        ResultSender {
+            chains: chains.clone(),
+            call,
+            record,
+            predecessor_ids: Vec::new(),
+            is_row,
+            hidden_call,
+            progress: progress_sender,
+            result: Some(result_sender),
+        }
     }
 
-    /// Returns the last call with `request_id`, unless that is complete and leaves it to the validators.
-    fn find_call(&self, request_id: RequestId, chains: &Arc<Chains>) -> Option<UpdateCall> {
-        if let Some(call) = self.pending_calls.get(&request_id) {
-            return Some(call.clone());
+    fn store_result(&mut self, call: &UpdateCall, result: &UpdateResult) {
+        if self.failures.get_value(&call.request_id).is_some_and(|it| it.0 > call.number) {
+            return;
         }
-        let result = self.failures.get_value(&request_id)?;
-        (result != UpdateResult::Undecided).then(|| build_failed_call(request_id, result, chains))
-    }
-}
-
-/// Returns the completed call with `request_id`, whose `result` is not `Recorded`.
-fn build_failed_call(
-    request_id: RequestId,
-    result: UpdateResult,
-    chains: &Arc<Chains>,
-) -> UpdateCall {
-    if result == UpdateResult::Diverged {
-        return UpdateCall::new(None, ready(result));
-    }
-    // Another client may have recorded the id since.
-    let chains = chains.clone();
-    UpdateCall::new(None, async move {
-        match chains.look_up_update(request_id).await {
-            Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none() => {
-                UpdateResult::Recorded
+        match result {
+            UpdateResult::Invalid => {}
+            UpdateResult::Recorded(versions) => {
+                self.failures.remove_value(&call.request_id);
+                self.recorded_versions.insert_value(call.request_id, versions.clone());
             }
-            Err(Error::Conflict(_) | Error::PredecessorFailed) => UpdateResult::Absent,
-            _ => UpdateResult::Undecided,
+            _ => {
+                self.recorded_versions.remove_value(&call.request_id);
+                self.failures.insert_value(call.request_id, (call.number, result.clone()));
+            }
         }
-    })
+    }
 }
 
 impl ResultSender {
-    /// Returns a future that publishes what `outcome` means, once that of each of `predecessors` is known.
-    pub fn publish_result(
-        self,
-        outcome: &Outcome,
-        predecessors: Predecessors,
-        chains: Arc<Chains>,
-    ) -> impl Future<Output = ()> + use<> {
-        let result = match outcome {
-            Ok(_) => UpdateResult::Recorded,
+    /// Returns whether an earlier call with its id was pending at its start.
+    pub(super) fn is_retry(&self) -> bool {
+        self.hidden_call.is_some()
+    }
+
+    pub fn set_progress(&self, progress: Progress) {
+        self.progress.send_replace(progress);
+    }
+
+    /// Publishes what `outcome` means, given the reason for which the update would not have been sent.
+    pub fn publish_outcome(&mut self, outcome: &Outcome, refusal: Option<&Refusal>) {
+        let result = match (outcome, refusal) {
+            (Ok(_), Some(Refusal::Diverged)) => UpdateResult::Diverged,
+            // Another call has recorded it, perhaps on other content than its predecessors have.
+            (Ok(_), Some(Refusal::Failed(_) | Refusal::Duplicate)) => {
+                UpdateResult::Undecided(self.build_content())
+            }
+            _ => self.classify_outcome(outcome),
+        };
+        self.publish_result(result, matches!(refusal, Some(Refusal::Blocked)));
+    }
+
+    fn classify_outcome(&self, outcome: &Outcome) -> UpdateResult {
+        let streams = &self.record.streams;
+        match outcome {
+            Ok(_) if streams.iter().all(|it| it.expected_version.is_some()) => {
+                UpdateResult::Recorded(self.call.versions.clone())
+            }
+            Ok(certificate) => {
+                let committee = self.chains.reader.pool.identity.consortium.get_committee();
+                let request = &certificate.entry.request;
+                UpdateResult::Recorded(Versions::read_request(request, streams, &committee))
+            }
             Err(Error::Conflict(_)) => UpdateResult::Diverged,
             Err(Error::StreamRejected(_)) => UpdateResult::Rejected,
-            Err(Error::PredecessorFailed | Error::Expired | Error::ClockBehind(_)) => {
-                UpdateResult::Absent
+            Err(
+                Error::PredecessorFailed
+                | Error::VersionSource(_)
+                | Error::Expired
+                | Error::ClockBehind(_),
+            ) => UpdateResult::Absent(self.build_content()),
+            Err(Error::Signer(_) | Error::Closed | Error::Unauthenticated { .. }) => {
+                UpdateResult::Undecided(self.build_content())
             }
-            Err(_) => UpdateResult::Undecided,
+            Err(_) => UpdateResult::Invalid,
+        }
+    }
+
+    /// With `is_transparent`, the updates behind it in [`StreamOrder`] build on the call before it.
+    pub(super) fn publish_result(&mut self, result: UpdateResult, is_transparent: bool) {
+        let Some(sender) = self.result.take() else { return };
+        if self.is_row {
+            return drop(sender.send(result));
+        }
+        let index = &mut self.chains.state.lock().updates;
+        let (call, record) = (&self.call, &self.record);
+        let is_conditional = record.streams.iter().any(|it| it.expected_version.is_some());
+        let completed = match &result {
+            _ if is_transparent => None,
+            UpdateResult::Recorded(_) if call.is_repeated => None,
+            UpdateResult::Recorded(_) => Some(CompletedUpdate::Recorded),
+            UpdateResult::Rejected | UpdateResult::Undecided(_) | UpdateResult::Invalid
+                if !is_conditional =>
+            {
+                None
+            }
+            _ => Some(CompletedUpdate::Failed(call.request_id)),
         };
-        let Self { sender, after_sender, previous_call, request_id, entry } = self;
-        async move {
-            let result = match result {
-                UpdateResult::Recorded if predecessors.await_divergence().await => {
-                    UpdateResult::Diverged
-                }
-                result => result,
+        for StreamUpdate { name, .. } in &record.streams {
+            index.stream_order.complete_call(name, call.number, completed);
+        }
+        index.store_result(call, &result);
+        if index.pending_calls.get(&call.request_id).is_some_and(|it| it.number == call.number) {
+            let is_pending = |it: &Arc<UpdateCall>| it.result.clone().now_or_never().is_none();
+            let is_invalid = matches!(result, UpdateResult::Invalid);
+            match self.hidden_call.take().filter(|it| is_invalid && is_pending(it)) {
+                Some(hidden_call) => index.pending_calls.insert(call.request_id, hidden_call),
+                None => index.pending_calls.remove(&call.request_id),
             };
-            _ = sender.send(result);
-            let result = match (result, previous_call) {
-                (UpdateResult::Undecided, Some(call)) => call.result.await,
-                _ => result,
+        }
+        // Under the lock, so that a call has a result exactly when no index lists it as pending.
+        _ = sender.send(result);
+    }
+
+    fn build_content(&self) -> Arc<Content> {
+        Arc::new(Content {
+            record: Record { payload: Bytes::new(), ..Record::clone(&self.record) },
+            payload_digest: Digest::hash_bytes(&self.record.payload),
+            predecessor_ids: self.predecessor_ids.clone(),
+        })
+    }
+}
+
+impl Drop for ResultSender {
+    fn drop(&mut self) {
+        if self.result.is_some() {
+            let result = match self.record.kind.check_trade_id(&self.record.trade_id) {
+                Ok(()) => UpdateResult::Undecided(self.build_content()),
+                Err(_) => UpdateResult::Invalid,
             };
-            _ = after_sender.send(result);
-            let index = &mut chains.state.lock().updates;
-            if index.pending_calls.get(&request_id).is_some_and(|it| it.entry == Some(entry)) {
-                index.pending_calls.remove(&request_id);
-                match result {
-                    UpdateResult::Recorded => index.failures.remove_value(&request_id),
-                    UpdateResult::Undecided if index.failures.get_value(&request_id).is_some() => {}
-                    _ => index.failures.insert_value(request_id, result),
-                }
-            }
+            self.publish_result(result, false);
         }
     }
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use kiravale_flow::PendingRequest;
 use kiravale_types::{CommitCertificate, Request, RequestId, Timestamp};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use crate::Error;
+use crate::client::CallPermit;
 use crate::encryption::SelectedKeys;
 use crate::ordering::{Dependency, EntryGuard};
 use crate::outcome::Outcome;
@@ -26,7 +27,7 @@ pub(crate) struct Job {
 
 /// Where the outcome of a [`Job`] goes.
 pub(crate) enum Recipient {
-    Caller(oneshot::Sender<Outcome>, Arc<OwnedSemaphorePermit>),
+    Caller(oneshot::Sender<Outcome>, Arc<CallPermit>),
     /// The chain holds the permit.
     Chain(EntryGuard),
 }

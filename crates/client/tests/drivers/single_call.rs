@@ -49,6 +49,14 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "start_row_submission" => {
             _ = client.start_row_submission(record, false, false).await?.await?
         }
+        "start_refused_row" => {
+            let row = record.with_stream(kiravale_client::StreamUpdate::new("refused"));
+            let outcome = client.start_refused_row(row, false).await?.await;
+            assert!(
+                matches!(outcome, Err(kiravale_client::Error::PredecessorFailed)),
+                "{outcome:?}"
+            );
+        }
         "submit_signed" => assert_eq!(&client.submit_signed(request.clone()).await?.entry, entry),
         "clone_with_home" => _ = client.clone_with_home(None)?.submit(record).await?,
         "get_outcome" => {

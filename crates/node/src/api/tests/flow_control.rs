@@ -50,37 +50,29 @@ async fn requests_wait_at_the_client_while_the_lane_is_full() {
     assert_eq!(cluster.get_lane_request_counts(), [20, 0, 0, 0]);
 }
 
-/// With the real clock, a full lane soon counts as a pause of commits. On a busy machine the client may
-/// also fail over, so every lane is full.
+/// With the real clock, a full lane soon counts as a pause of commits.
 #[tokio::test]
 async fn queue_stays_bounded_while_commits_pause() {
     let cluster = Cluster::start().await;
-    let client = cluster.create_client_without_timeout(0);
-    let set_windows = |byte_count| {
-        for validator in &cluster.validators {
-            validator.update_status(|status| status.free_window_bytes = byte_count);
-        }
-    };
-    let get_queued_bytes = || {
-        let statistics = cluster.validators.iter().map(|it| it.api.get_admission_statistics());
-        statistics.map(|it| it.queued_bytes).max().unwrap()
-    };
-    set_windows(0);
+    let (client, home) = (cluster.create_client_without_timeout(0), &cluster.validators[0]);
+    // The hashes of the documents would delay a handshake, whose timeout causes a failover.
+    while wait_for(client.connect()).await.is_err() {}
+    home.update_status(|status| status.free_window_bytes = 0);
     let mut submissions = Vec::new();
     for _ in 0..100 {
         let record = Record::new(EntryKind::ShipmentHandoff, "BL-1", vec![1; MAX_PAYLOAD_BYTES]);
         submissions.push(client.start_submission(record).await.unwrap());
     }
-    wait_until(|| get_queued_bytes() > 0).await;
+    wait_until(|| home.api.get_admission_statistics().waiting_stream_count == 1).await;
     for _ in 0..50 {
-        assert!(get_queued_bytes() <= 17 << 20, "queued_bytes is {}", get_queued_bytes());
+        let queued_bytes = home.api.get_admission_statistics().queued_bytes;
+        assert!(queued_bytes <= 17 << 20, "queued_bytes is {queued_bytes}");
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    set_windows(1);
+    home.update_status(|status| status.free_window_bytes = 1);
     let outcomes = wait_for(join_all(submissions)).await;
-    let mut positions = Vec::from_iter(outcomes.into_iter().map(|it| it.unwrap().entry.position.0));
-    positions.sort_unstable();
-    assert!(positions.into_iter().eq(0..100));
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq(0..100));
+    assert_eq!(cluster.get_lane_request_counts(), [100, 0, 0, 0]);
 }
 
 /// K894.

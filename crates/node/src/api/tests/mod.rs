@@ -14,6 +14,7 @@ mod governance;
 mod http;
 mod limits;
 mod lying_server;
+mod mixed_pipelines;
 mod ordering;
 mod outdated_ledger;
 mod pipeline_programs;

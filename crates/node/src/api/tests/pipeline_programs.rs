@@ -51,8 +51,6 @@ struct Run {
 struct Call {
     record: Record,
     entry_count_at_start: u64,
-    /// Whether its client may know no statement about its stream.
-    may_await_stream: bool,
     /// `None` if the call was cancelled.
     outcome: Option<Arc<OnceLock<Result<CommitCertificate, Error>>>>,
 }
@@ -173,8 +171,8 @@ impl Program {
             let last = records.last_mut().unwrap();
             (last.after, last.streams[0].expected_version) = (None, None);
         }
-        // These two state nothing, so their guarantee needs a client without other writers of the stream.
-        let is_implicit = matches!(style, Unrelated | Unconditional);
+        // Its last update follows the preceding one of its client, which so has no other writers of the stream.
+        let is_implicit = style == Unconditional;
         // A new client stands for another process, or for a restart.
         let is_shared = style != Ordered && !is_implicit && generator.random_bool(0.6);
         let client = if is_shared {
@@ -217,12 +215,7 @@ impl Program {
                 tokio::spawn(call.map(move |result| _ = outcome.set(result)));
             }
             let (record, outcome) = (records[index].clone(), (!is_cancelled).then_some(outcome));
-            let may_await_stream = match style {
-                Ordered | Isolated => false,
-                Shuffled | Unrelated => index > 0,
-                _ => record.streams[0].expected_version.is_none(),
-            };
-            calls.push((index, Call { record, entry_count_at_start, may_await_stream, outcome }));
+            calls.push((index, Call { record, entry_count_at_start, outcome }));
             // Outcomes so arrive before, between and after the calls that depend on them.
             if generator.random_ratio(1, 3) {
                 sleep(Duration::from_millis(generator.random_range(0..60))).await;
@@ -232,30 +225,15 @@ impl Program {
         Run { style, calls: calls.into_iter().map(|it| it.1).collect() }
     }
 
-    async fn read_entries(&self) -> Vec<Entry> {
-        let (mut entries, entry_count) = (Vec::new(), self.cluster.get_entry_count());
-        while (entries.len() as u64) < entry_count {
-            let range = self.rival.read_range(Position(entries.len() as u64), 1000).await;
-            entries.extend(range.unwrap().entries);
-        }
-        entries
-    }
-
-    /// Returns the ledger once each of `calls` has an outcome, or an `after` without an entry. One that
-    /// states nothing about its stream may also await another call of that stream with such an `after`.
+    /// Returns the ledger once each of `calls` has an outcome, or an `after` without an entry.
     async fn await_outcomes(&self, calls: &[&Call]) -> Vec<Entry> {
         loop {
             let is_pending = |it: &&&Call| it.outcome.as_ref().is_some_and(|it| it.get().is_none());
             let pending_calls = Vec::from_iter(calls.iter().filter(is_pending));
-            let entries = self.read_entries().await;
+            let entries = read_entries(&self.cluster, &self.rival).await;
             let is_missing = |id| find_entry(&entries, id).is_none();
             let is_waiting = |call: &Call| call.record.after.is_some_and(is_missing);
-            let is_behind_waiting = |call: &Call| {
-                let name = &call.record.streams[0].name;
-                call.may_await_stream
-                    && calls.iter().any(|it| it.record.streams[0].name == *name && is_waiting(it))
-            };
-            if pending_calls.iter().all(|it| is_waiting(it) || is_behind_waiting(it)) {
+            if pending_calls.iter().all(|it| is_waiting(it)) {
                 return entries;
             }
             sleep(Duration::from_millis(50)).await;
@@ -263,7 +241,16 @@ impl Program {
     }
 }
 
-fn find_entry(entries: &[Entry], request_id: RequestId) -> Option<&Entry> {
+pub async fn read_entries(cluster: &Cluster, client: &Client) -> Vec<Entry> {
+    let (mut entries, entry_count) = (Vec::new(), cluster.get_entry_count());
+    while (entries.len() as u64) < entry_count {
+        let range = client.read_range(Position(entries.len() as u64), 1000).await;
+        entries.extend(range.unwrap().entries);
+    }
+    entries
+}
+
+pub fn find_entry(entries: &[Entry], request_id: RequestId) -> Option<&Entry> {
     entries.iter().find(|it| it.request.get_key().request_id == request_id)
 }
 
@@ -308,6 +295,13 @@ impl Pipeline {
     }
 
     fn check_outcomes(&self, entries: &[Entry]) -> Result<(), String> {
+        let has_cancelled_call =
+            self.runs.iter().flat_map(|it| &it.calls).any(|it| it.outcome.is_none());
+        // An append is refused while its client's preceding update waits for a missing record.
+        let had_missing_after = self.runs.iter().flat_map(|it| &it.calls).any(|call| {
+            let source = call.record.after.and_then(|id| find_entry(entries, id));
+            source.is_some_and(|it| it.request.get_trade_id() == "filler")
+        });
         for Run { style, calls } in &self.runs {
             for (index, Call { record, entry_count_at_start, outcome, .. }) in
                 calls.iter().enumerate()
@@ -323,11 +317,19 @@ impl Pipeline {
                     && index > 0
                     && record.streams[0].expected_version.is_some();
                 let source = record.after.and_then(|id| find_entry(entries, id));
-                let is_behind_filler = *style == Style::Isolated
-                    && source.is_some_and(|it| it.request.iter_updates().next().is_none());
+                let is_behind_filler = source.is_some_and(|it| !it.request.has_updates());
+                let may_be_behind_waiting =
+                    record.streams[0].expected_version.is_none() && had_missing_after;
                 let is_true = match outcome {
-                    Err(Error::VersionSource(_)) if is_behind_filler => {
+                    Err(Error::VersionSource(_)) if is_behind_filler || may_be_behind_waiting => {
                         !(is_last && entry.is_some())
+                    }
+                    Ok(_)
+                        if *style == Style::Unrelated
+                            && is_last
+                            && record.streams[0].expected_version.is_some() =>
+                    {
+                        false
                     }
                     Err(Error::VersionSource(_)) => is_unstated && !(is_last && entry.is_some()),
                     _ if is_unstated => false,
@@ -339,8 +341,8 @@ impl Pipeline {
                         entry.is_none_or(|it| !is_last && it.position.0 >= *entry_count_at_start)
                     }
                     Err(Error::Signer(_)) => self.has_faults && !(is_last && entry.is_some()),
-                    // The order has a cancelled call whose client is dropped, so its outcome is unknown.
-                    Err(Error::Closed) => self.has_faults && *style == Style::Ordered,
+                    // It was linked to a cancelled call whose client is dropped, so its request may still commit.
+                    Err(Error::Closed) => has_cancelled_call && *style != Style::Isolated,
                     Err(_) => false,
                 };
                 if !is_true {
@@ -397,9 +399,13 @@ async fn check_program(seed: u64) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn random_pipelines_get_true_outcomes_and_build_only_on_what_they_state() {
+    check_seeds(check_program).await;
+}
+
+pub async fn check_seeds(check_program: impl AsyncFn(u64)) {
     let parse_count = |text: String| text.parse().expect("KIRAVALE_SEED_COUNT is not a number");
     let seed_count: u64 = std::env::var("KIRAVALE_SEED_COUNT").map_or(8, parse_count);
     for seeds in Vec::from_iter(0..seed_count).chunks(4) {
-        join_all(seeds.iter().copied().map(check_program)).await;
+        join_all(seeds.iter().copied().map(|seed| check_program(seed))).await;
     }
 }

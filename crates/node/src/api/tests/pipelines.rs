@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Writers};
 use kiravale_types::{CommitCertificate, RequestId};
@@ -220,8 +221,8 @@ async fn an_update_outlasts_the_client_of_its_predecessor() {
     let submission = client.start_submission(second).await.unwrap();
     wait_until(|| count_requests() >= 2).await;
     drop(predecessor);
-    // The successor is sent again, with its own `after`.
-    wait_until(|| count_requests() >= 3).await;
+    // Both requests have left their chain.
+    wait_until(|| format!("{client:?}").contains("chain_count: 0")).await;
     cluster.is_stalled.store(false, Ordering::Relaxed);
     wait_for(submission).await.unwrap();
 }
@@ -278,7 +279,10 @@ async fn an_update_that_states_nothing_about_its_stream_fails_with_the_preceding
             false => submit_all(&client, &records).await,
         };
         assert_outcomes(&outcomes[..3], "Ok StreamRejected Ok");
-        assert_outcomes(&outcomes[3..], &["PredecessorFailed"; 4].join(" "));
+        assert_outcomes(
+            &outcomes[3..],
+            "VersionSource VersionSource PredecessorFailed PredecessorFailed",
+        );
         assert_outcomes(&submit_in_turn(&client, &records[5..6]).await, "PredecessorFailed");
     }
     assert_eq!(wait_for(cluster.create_client(0).get_stream("title")).await.unwrap().version, 1);
@@ -336,6 +340,11 @@ async fn no_update_waits_for_one_whose_after_leads_to_it() {
             &submit_all(&client, &order.map(|it| records[it].clone())).await,
             "Ok Ok Ok",
         );
+        let records = add_afters([(); 3].map(|()| build_append(&format!("both-{order:?}"))));
+        assert_outcomes(
+            &submit_batch(&client, &order.map(|it| records[it].clone())).await,
+            "Ok Ok Ok",
+        );
     }
 }
 
@@ -373,7 +382,7 @@ async fn an_older_update_is_no_source_of_a_version() {
     wait_for(client.submit(creation.clone())).await.unwrap();
     wait_for(cluster.create_client(1).submit(build_append("title"))).await.unwrap();
     let records = [1, 2].map(|it| build_record(&[("title", it)]).with_after(creation.request_id));
-    assert_outcomes(&submit_all(&client, &records).await, "StreamRejected PredecessorFailed");
+    assert_outcomes(&submit_all(&client, &records).await, "StreamRejected VersionSource");
 }
 
 #[tokio::test]
@@ -408,9 +417,7 @@ async fn a_retry_does_not_await_the_append_behind_its_first_call() {
     assert_outcomes(&submit_all(&client, &[third, second]).await, "Ok Ok");
 }
 
-/// The earlier call's `after` may lead to the later one, which therefore does not wait for it.
 #[tokio::test]
-#[should_panic(expected = "the later update has passed")]
 async fn an_update_without_an_expected_version_awaits_one_with_an_unrelated_after() {
     let cluster = Cluster::start().await;
     create_rival_stream(&cluster, "title").await;
@@ -418,6 +425,198 @@ async fn an_update_without_an_expected_version_awaits_one_with_an_unrelated_afte
     let first =
         build_record(&[("title", 7)]).with_version_observed().with_after(document.request_id);
     let outcomes = submit_all(&client, &[first, build_append("title"), document]).await;
-    assert_outcomes(&outcomes[..1], "StreamRejected");
-    assert!(outcomes[1].is_err(), "the later update has passed");
+    assert_outcomes(&outcomes, "StreamRejected PredecessorFailed Ok");
+}
+
+/// The client cannot tell whether the missing record waits for the append.
+#[tokio::test]
+async fn an_append_behind_an_update_whose_after_stays_missing_is_refused() {
+    let cluster = Cluster::start().await;
+    let (client, other) = (cluster.create_client(0), cluster.create_client(0));
+    let [first, second, third] = add_afters([(); 3].map(|()| build_append("title")));
+    let submissions = [
+        client.start_submission(third).await.unwrap(),
+        other.start_submission(second).await.unwrap(),
+    ];
+    let records = [first.clone(), build_append("title"), first.with_version_observed()];
+    assert_outcomes(&submit_in_turn(&client, &records).await, "VersionSource PredecessorFailed Ok");
+    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok Ok");
+}
+
+#[tokio::test]
+async fn an_append_does_not_wait_for_an_update_that_follows_it_through_a_document() {
+    let cluster = Cluster::start().await;
+    let mut records = add_afters([build_append("title"), build_record(&[]), build_append("title")]);
+    records.reverse();
+    assert_outcomes(&submit_all(&cluster.create_client(0), &records).await, "Ok Ok Ok");
+}
+
+#[tokio::test]
+async fn an_after_must_have_made_the_expected_version_through_any_client() {
+    let cluster = Cluster::start().await;
+    let (own_client, rival) = (cluster.create_client(0), cluster.create_client(1));
+    create_rival_stream(&cluster, "title").await;
+    let (document, append) = (build_record(&[]), build_append("title"));
+    assert_outcomes(&submit_all(&own_client, &[document.clone(), append.clone()]).await, "Ok Ok");
+    wait_for(rival.submit(build_append("title"))).await.unwrap();
+    for source in [document, append] {
+        let update = build_record(&[("title", 3)]).with_after(source.request_id);
+        let outcomes = [
+            wait_for(own_client.submit(update.clone())).await,
+            wait_for(cluster.create_client(0).submit(update.clone())).await,
+            wait_for(own_client.submit_isolated(update)).await,
+        ];
+        assert_outcomes(&outcomes, "VersionSource VersionSource VersionSource");
+    }
+    let records = add_afters([build_append("title"), build_record(&[("title", 4)])]);
+    assert_outcomes(&submit_all(&cluster.create_client(0), &records).await, "Ok Ok");
+}
+
+/// K942.
+#[tokio::test]
+async fn the_retry_of_an_older_update_does_not_hide_a_failure() {
+    let cluster = Cluster::start().await;
+    for is_awaited in [false, true] {
+        let (client, name) = (cluster.create_client(0), format!("title-{is_awaited}"));
+        let creation = build_record(&[(&name, 0)]);
+        let records = [
+            creation.clone(),
+            build_record(&[(&name, 7)]).with_version_observed(),
+            creation,
+            build_append(&name),
+        ];
+        let outcomes = match is_awaited {
+            true => submit_in_turn(&client, &records).await,
+            false => submit_all(&client, &records).await,
+        };
+        assert_outcomes(&outcomes, "Ok StreamRejected Ok PredecessorFailed");
+    }
+}
+
+#[tokio::test]
+async fn a_recorded_update_stays_a_source_behind_the_cancelled_retry_of_its_base() {
+    let cluster = Cluster::start().await;
+    let [first, second, third] = build_pipeline("title");
+    assert_outcomes(
+        &submit_batch(&cluster.create_client(0), &[first.clone(), second.clone()]).await,
+        "Ok Ok",
+    );
+    let config = ClientConfig { max_pending_requests: 1, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let (document, batch) =
+        (client.start_submission(build_record(&[])).await.unwrap(), client.start_batch());
+    assert!(batch.start_submission(first).now_or_never().is_none());
+    wait_for(document).await.unwrap();
+    wait_for(wait_for(batch.start_submission(second.clone())).await.unwrap()).await.unwrap();
+    wait_for(client.submit(third.with_after(second.request_id))).await.unwrap();
+}
+
+#[tokio::test]
+async fn after_names_the_last_call_with_its_id_while_an_earlier_one_is_pending() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second]) = (cluster.create_client(0), add_afters(build_pipeline("title")));
+    let waiting =
+        client.start_submission(first.clone().with_after(RequestId::generate())).await.unwrap();
+    wait_for(cluster.create_client(0).submit(first.clone())).await.unwrap();
+    let outcomes = submit_in_turn(&client, &[change_payload(&first), second]).await;
+    assert_outcomes(&outcomes, "Conflict PredecessorFailed");
+    wait_for(waiting).await.unwrap();
+}
+
+/// K940.
+#[tokio::test]
+async fn the_retry_of_a_cancelled_pipeline_is_recorded() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { max_pending_requests: 3, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let records = add_afters(build_pipeline::<9>("title"));
+    assert!(join_all(records.iter().map(|it| client.submit(it.clone()))).now_or_never().is_none());
+    wait_until(|| cluster.get_entry_count() >= 3).await;
+    assert_outcomes(&submit_all(&client, &records).await, &["Ok"; 9].join(" "));
+}
+
+/// K934.
+#[tokio::test]
+async fn a_repeated_update_does_not_pass_the_rejected_append_before_it() {
+    let cluster = Cluster::start().await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    let creation =
+        StreamUpdate::new("title").with_writers(Writers::from_names(["member-1", "member-0"]));
+    wait_for(cluster.create_client(1).submit(build_record(&[]).with_stream(creation)))
+        .await
+        .unwrap();
+    let append =
+        build_record(&[]).with_stream(StreamUpdate::new("title").with_writers(Writers::Anyone));
+    let update = build_record(&[("title", 1)]).with_after(document.request_id);
+    for _ in 0..2 {
+        let outcomes =
+            submit_in_turn(&client, &[document.clone(), append.clone(), update.clone()]).await;
+        assert!(outcomes[1..].iter().all(Result::is_err), "{outcomes:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_append_behind_a_cancelled_one_awaits_the_call_before_that_one() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let config = ClientConfig { max_pending_requests: 1, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let creation = client.start_submission(build_record(&[("title", 0)])).await.unwrap();
+    let mut cancelled = Box::pin(client.submit(build_append("title")));
+    let mut last = Box::pin(client.submit(build_append("title")));
+    assert!(cancelled.as_mut().now_or_never().is_none() && last.as_mut().now_or_never().is_none());
+    drop(cancelled);
+    let outcomes = [wait_for(creation).await, wait_for(last).await];
+    assert_outcomes(&outcomes, "StreamRejected PredecessorFailed");
+}
+
+#[tokio::test]
+async fn after_covers_the_content_of_a_cancelled_call_and_of_its_predecessor() {
+    let cluster = Cluster::start().await;
+    for (changed_index, expected) in
+        ["PredecessorFailed", "PredecessorFailed", "Ok"].into_iter().enumerate()
+    {
+        let mut records = add_afters(build_pipeline::<3>(&format!("title-{changed_index}")));
+        assert_outcomes(&submit_all(&cluster.create_client(0), &records[..2]).await, "Ok Ok");
+        records[changed_index] = change_payload(&records[changed_index]);
+        let config = ClientConfig { max_pending_requests: 1, ..build_config() };
+        let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+        // It holds the only permit, so the next two calls are cancelled before they are signed.
+        let document = client.start_submission(build_record(&[])).await.unwrap();
+        for record in &records[..2] {
+            assert!(client.submit(record.clone()).now_or_never().is_none());
+        }
+        wait_for(document).await.unwrap();
+        assert_outcomes(&submit_all(&client, &records[2..]).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_ordered_update_is_no_source_of_a_version_once_it_has_left_the_order() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, [first, second]) = (create_ordered_client(&cluster), build_pipeline("title"));
+    let replacement = build_record(&[]).with_request_id(first.request_id);
+    let records = [invalidate_record(&first), replacement, second];
+    assert_outcomes(&submit_in_turn(&client, &records).await, "Invalid Ok VersionSource");
+
+    let (client, unbuilt_id) = (create_ordered_client(&cluster), RequestId::generate());
+    wait_for(client.submit(build_append("title"))).await.unwrap();
+    wait_for(cluster.create_client(1).submit(build_append("title"))).await.unwrap();
+    client.fail_record(unbuilt_id);
+    client.skip_failed_records(&[unbuilt_id]);
+    assert_outcomes(&submit_all(&client, &[build_record(&[("title", 3)])]).await, "VersionSource");
+}
+
+#[tokio::test]
+async fn waiting_records_leave_capacity_for_their_predecessor() {
+    let cluster = Cluster::start().await;
+    let config = ClientConfig { max_pending_requests: 4, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    for mut records in
+        [build_pipeline::<7>("title"), [(); 7].map(|()| build_record(&[]))].map(add_afters)
+    {
+        records.reverse();
+        assert_outcomes(&submit_all(&client, &records).await, &["Ok"; 7].join(" "));
+    }
 }

@@ -1,0 +1,464 @@
+//! When the update of an unordered client may be sent (`docs/streams.md`, "Pipelining").
+//!
+//! 1. An update is recorded only behind its predecessors: the record that `after` names, and the preceding
+//!    update of each stream in its batch. Where neither updates a stream of which it expects no version, the
+//!    client's preceding update of that stream is one too, unless it has `version_observed`.
+//! 2. Without `version_observed` or such an update in its batch, the record in `after` has made each expected
+//!    version above 0. The validators check that the stream still has it, so no other record lies between.
+//!
+//! Only an `after` can name a later call. So an update that precedes another only by the order of their
+//! calls is no predecessor if it waits for that one, and no calls wait in a cycle.
+//!
+//! A link to one pending predecessor lets the update be sent earlier, and changes no outcome.
+
+use std::collections::HashSet;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use kiravale_types::stream::StreamUpdate;
+use kiravale_types::{CommitCertificate, RequestId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::batch_order::BatchPredecessors;
+use super::stream_order::{CompletedUpdate, OrderedUpdate};
+use super::updates::{NamedCall, Progress, UpdateCall, UpdateResult, Versions};
+use super::wait_graph::WaitGuard;
+use super::{ChainKey, Chains};
+use crate::expiry::RETRY_DELAY;
+use crate::{Error, Record};
+
+/// The first delay between two look-ups, or searches for a cycle. It doubles up to [`RETRY_DELAY`].
+const MIN_POLL_DELAY: Duration = Duration::from_millis(20);
+/// How long an update awaits its client's preceding one while that waits for a missing record.
+/// Another client may have made that record wait for this update.
+const MISSING_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What one update builds on.
+pub(crate) struct Admission {
+    pub(super) chains: Arc<Chains>,
+    pub(super) record: Arc<Record>,
+    /// `None` if no other call of its client affects it.
+    pub(super) number: Option<u64>,
+    /// One for each of its streams.
+    pub(super) batch_predecessors: Vec<BatchPredecessors>,
+    pub(super) named_call: Option<NamedCall>,
+    /// Whether an earlier call with its id was pending at its start.
+    pub(super) is_retry: bool,
+    /// Whether it may get [`Refusal::Expected`].
+    pub needs_lookup: bool,
+    wait_guard: WaitGuard,
+    start_time: Instant,
+    /// The versions that the record in `after` has made, once it is known to be recorded.
+    source_versions: Option<Versions>,
+    /// The calls that precede it and wait for it, by number.
+    successor_numbers: HashSet<u64>,
+}
+
+/// How an update may be sent.
+#[derive(Default)]
+pub(crate) struct Route {
+    /// The chain and the number of the entry that it must follow. All other predecessors are recorded.
+    pub link: Option<(ChainKey, u64)>,
+    /// Whether the validators must wait for its `after`, in which case it has no `link`.
+    pub awaits_after: bool,
+}
+
+/// Why an update is not sent.
+pub(crate) enum Refusal {
+    /// A predecessor is refused. It may be the retry of a recorded update, so its result is still open.
+    Expected,
+    /// A predecessor does not have the content of its call. If the update is recorded, it builds on other content.
+    Diverged,
+    /// The preceding update in [`super::stream_order::StreamOrder`] has failed.
+    Blocked,
+    /// The ledger holds its id.
+    Duplicate,
+    Failed(Error),
+}
+
+impl Admission {
+    /// Returns the admission of a record that depends on no other call.
+    pub fn new(chains: Arc<Chains>, record: Arc<Record>) -> Self {
+        Self {
+            wait_guard: chains.wait_graph.add_call(record.request_id, record.after),
+            batch_predecessors: vec![BatchPredecessors::default(); record.streams.len()],
+            chains,
+            record,
+            number: None,
+            named_call: None,
+            is_retry: false,
+            needs_lookup: false,
+            start_time: Instant::now(),
+            source_versions: None,
+            successor_numbers: HashSet::new(),
+        }
+    }
+
+    /// Returns the guard that lists the call as waiting for its `after`.
+    pub fn into_wait_guard(self) -> WaitGuard {
+        self.wait_guard
+    }
+
+    /// Returns whether the record may have to wait for another.
+    pub fn has_predecessor(&self) -> bool {
+        let has_predecessor = |(update, it): (&StreamUpdate, &BatchPredecessors)| {
+            it.base.is_some() || it.competitor.is_some() || self.find_previous(update).is_some()
+        };
+        self.record.after.is_some()
+            || self.record.streams.iter().zip(&self.batch_predecessors).any(has_predecessor)
+    }
+
+    /// Waits until the record would wait for no other, neither here nor at the validators.
+    pub async fn await_predecessors(&mut self) {
+        if self.find_route(false).await.is_ok_and(|route| route.awaits_after) {
+            _ = self.await_source().await;
+        }
+    }
+
+    /// Waits until the record may be sent with its own `after`. Otherwise it returns its error if the
+    /// ledger lacks its id.
+    pub async fn await_admission(&mut self) -> Result<(), Error> {
+        self.find_route(false).await.map(drop).map_err(|it| it.to_error())
+    }
+
+    /// Waits until the update may be sent. It can be cancelled and repeated.
+    pub async fn find_route(&mut self, may_link: bool) -> Result<Route, Refusal> {
+        let (record, mut route) = (self.record.clone(), Route::default());
+        let mut source_versions = self.await_named_call(may_link, &mut route).await?;
+        let mut unstated_updates = Vec::new();
+        for (update, predecessors) in record.streams.iter().zip(self.batch_predecessors.clone()) {
+            let may_link = may_link && (record.after.is_none() || source_versions.is_some());
+            let has_base = self.await_batch(update, predecessors, may_link, &mut route).await?;
+            unstated_updates.extend((!has_base && !record.version_observed).then_some(update));
+        }
+        for update in unstated_updates {
+            if update
+                .expected_version
+                .map_or_else(|| self.find_previous(update).is_none(), |it| it == 0)
+            {
+                continue;
+            }
+            if record.after.is_some() && source_versions.is_none() {
+                source_versions = Some(self.await_source().await?);
+            }
+            let source_version =
+                source_versions.as_ref().and_then(|it| it.get_version(&update.name));
+            if source_version.is_some() && update.expected_version <= source_version {
+                continue;
+            }
+            match (update.expected_version, &route.link) {
+                (None, _) => self.await_stream_order(update, may_link, &mut route).await?,
+                // The result of the linked call may show the version.
+                (Some(_), Some(_)) => return Box::pin(self.find_route(false)).await,
+                (Some(_), None) => return Err(Refusal::new_unstated(update)),
+            }
+        }
+        route.awaits_after = record.after.is_some() && source_versions.is_none();
+        Ok(route)
+    }
+
+    /// Returns the versions that the record in `after` makes, or `None` if the client knows nothing of it.
+    async fn await_named_call(
+        &mut self,
+        may_link: bool,
+        route: &mut Route,
+    ) -> Result<Option<Versions>, Refusal> {
+        while self.source_versions.is_none() {
+            let (result, was_pending) = match self.named_call.clone() {
+                None => return Ok(None),
+                Some(NamedCall::Completed(result)) => (result, false),
+                Some(NamedCall::Pending(call)) => {
+                    match self.await_call(&call, may_link, route).await? {
+                        Some(result) => (result, true),
+                        None => return Ok(Some(call.versions.clone())),
+                    }
+                }
+            };
+            match result {
+                UpdateResult::Recorded(versions) => self.source_versions = Some(versions),
+                UpdateResult::Diverged => return Err(Refusal::Diverged),
+                UpdateResult::Invalid => self.named_call = self.find_call(self.get_after()),
+                // Another client may have recorded the id since.
+                UpdateResult::Absent(_)
+                    if !was_pending && self.find_entry(self.get_after()).await?.is_some() =>
+                {
+                    self.await_source().await?;
+                }
+                UpdateResult::Absent(_) | UpdateResult::Rejected => {
+                    return Err(Refusal::Failed(Error::PredecessorFailed));
+                }
+                UpdateResult::Undecided(_) => _ = self.await_source().await?,
+            }
+        }
+        Ok(self.source_versions.clone())
+    }
+
+    /// Returns whether `update` builds on one of its batch.
+    async fn await_batch(
+        &mut self,
+        update: &StreamUpdate,
+        BatchPredecessors { competitor, base }: BatchPredecessors,
+        may_link: bool,
+        route: &mut Route,
+    ) -> Result<bool, Refusal> {
+        // An update of a later version with an `after` may follow this one through another client.
+        let may_be_successor = |call: &UpdateCall| {
+            let next_version = update.expected_version.map(|it| it.saturating_add(1));
+            call.after.is_some() && call.versions.get_version(&update.name) > next_version
+        };
+        if let Some(competitor) = competitor.filter(|it| !may_be_successor(it)) {
+            self.await_earlier_call(&competitor, None, false, route).await?;
+        }
+        let Some(base) = base else { return Ok(false) };
+        match self.await_earlier_call(&base, None, may_link, route).await? {
+            None => Ok(!self.successor_numbers.contains(&base.number)),
+            Some(UpdateResult::Recorded(_)) => Ok(true),
+            Some(UpdateResult::Undecided(_)) => Err(Refusal::Failed(Error::PredecessorFailed)),
+            Some(_) => Err(Refusal::Diverged),
+        }
+    }
+
+    async fn await_stream_order(
+        &mut self,
+        update: &StreamUpdate,
+        may_link: bool,
+        route: &mut Route,
+    ) -> Result<(), Refusal> {
+        loop {
+            match self.find_previous(update) {
+                Some(OrderedUpdate::Pending(call)) => {
+                    let may_link = may_link && !call.is_repeated;
+                    let result =
+                        self.await_earlier_call(&call, Some(update), may_link, route).await?;
+                    if result.is_none() && !self.successor_numbers.contains(&call.number) {
+                        return Ok(());
+                    }
+                }
+                Some(OrderedUpdate::Completed(_)) => return Err(Refusal::Blocked),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Returns the client's preceding update of the stream, if `update` may depend on it and it may hold it back.
+    fn find_previous(&self, update: &StreamUpdate) -> Option<OrderedUpdate> {
+        let is_unstated = update.expected_version.is_none() && !self.record.version_observed;
+        let number = self.number.filter(|_| is_unstated)?;
+        let index = &self.chains.state.lock().updates;
+        match index
+            .stream_order
+            .find_previous(&update.name, number, |it| self.successor_numbers.contains(&it))?
+        {
+            OrderedUpdate::Completed(CompletedUpdate::Recorded) => None,
+            OrderedUpdate::Completed(CompletedUpdate::Failed(id))
+                if id == self.record.request_id || index.is_recorded(id) =>
+            {
+                None
+            }
+            previous => Some(previous),
+        }
+    }
+
+    /// Like [`Admission::await_call`], for a call that precedes this one only by their order. If it waits for
+    /// this one, it joins `successor_numbers`, and has no result.
+    ///
+    /// `unstated_update` is present if they share no batch, so that nothing states which comes first.
+    async fn await_earlier_call(
+        &mut self,
+        call: &UpdateCall,
+        unstated_update: Option<&StreamUpdate>,
+        may_link: bool,
+        route: &mut Route,
+    ) -> Result<Option<UpdateResult>, Refusal> {
+        if self.successor_numbers.contains(&call.number) {
+            return Ok(None);
+        }
+        if let Some(result) = self.await_call(call, may_link, route).now_or_never() {
+            return result;
+        }
+        let edge = self.wait_guard.set_edge(call.request_id);
+        tokio::select! {
+            biased;
+            result = self.await_call(call, may_link, route) => return result,
+            result = self.await_cycle(call, unstated_update) => result?,
+        }
+        drop(edge);
+        self.successor_numbers.insert(call.number);
+        Ok(None)
+    }
+
+    /// Returns once `call` waits for this one.
+    async fn await_cycle(
+        &self,
+        call: &UpdateCall,
+        unstated_update: Option<&StreamUpdate>,
+    ) -> Result<(), Refusal> {
+        // Each cycle has an `after` or a repeated id, so the other calls on it need not search.
+        let searches_call = self.is_retry || unstated_update.is_some() && call.has_base;
+        let starts =
+            Vec::from_iter(call.after.into_iter().chain(searches_call.then_some(call.request_id)));
+        if starts.is_empty() {
+            return pending().await;
+        }
+        let (mut delay, mut first_absence) = (MIN_POLL_DELAY, None);
+        loop {
+            let ends =
+                Vec::from_iter(starts.iter().filter_map(|&it| self.wait_guard.find_path_end(it)));
+            if ends.contains(&self.record.request_id) {
+                return Ok(());
+            }
+            if let Some(update) = unstated_update.filter(|_| delay == RETRY_DELAY) {
+                if !self.has_missing_record(ends).await? {
+                    first_absence = None;
+                } else if first_absence.get_or_insert_with(Instant::now).elapsed()
+                    >= MISSING_RECORD_TIMEOUT
+                {
+                    return Err(Refusal::new_unstated(update));
+                }
+            }
+            sleep(delay).await;
+            delay = RETRY_DELAY.min(2 * delay);
+        }
+    }
+
+    /// Returns whether one of `request_ids` is neither in the ledger nor a pending update of the client.
+    async fn has_missing_record(&self, request_ids: Vec<RequestId>) -> Result<bool, Refusal> {
+        for request_id in request_ids {
+            let call = self.chains.state.lock().updates.find_call(request_id, u64::MAX);
+            if !matches!(call, Some(NamedCall::Pending(_)))
+                && self.find_entry(request_id).await?.is_none()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the result of `call`, or `None` if the link of `route` implies that it is recorded.
+    async fn await_call(
+        &self,
+        call: &UpdateCall,
+        may_link: bool,
+        route: &mut Route,
+    ) -> Result<Option<UpdateResult>, Refusal> {
+        if let Some(result) = call.result.clone().now_or_never() {
+            return Ok(Some(result));
+        }
+        if let Some((key, number)) = &route.link
+            && call.number <= *number
+            && self
+                .chains
+                .state
+                .lock()
+                .chains
+                .get(key)
+                .is_some_and(|it| it.contains_entry(call.number))
+        {
+            return Ok(None);
+        }
+        let (may_link, mut progress) = (may_link && route.link.is_none(), call.progress.clone());
+        let is_of_use = |progress: &Progress| match progress {
+            Progress::Unsent => false,
+            Progress::Chained(_) => may_link,
+            Progress::Refused => self.needs_lookup,
+        };
+        let progress = async { progress.wait_for(is_of_use).await.map(|it| it.clone()) };
+        tokio::select! {
+            biased;
+            result = call.result.clone() => Ok(Some(result)),
+            Ok(progress) = progress => {
+                let Progress::Chained(key) = progress else { return Err(Refusal::Expected) };
+                route.link = Some((key, call.number));
+                Ok(None)
+            }
+        }
+    }
+
+    /// Waits until the ledger holds the record in `after`, and returns the versions that it has made.
+    async fn await_source(&mut self) -> Result<Versions, Refusal> {
+        let (identity, after) = (&self.chains.reader.pool.identity, self.get_after());
+        let mut signal = self.wait_guard.subscribe_to_after().expect("the record has an `after`");
+        let mut delay = MIN_POLL_DELAY;
+        let source = loop {
+            let is_expired = self.start_time.elapsed() > identity.config.request_lifetime;
+            let (source, own_entry) =
+                tokio::join!(self.find_entry(after), self.find_entry(self.record.request_id));
+            match (source?, own_entry?) {
+                (Some(source), _) if source.entry.request.get_rejection().is_none() => {
+                    break source;
+                }
+                (None, None) if is_expired => return Err(Refusal::Failed(Error::Expired)),
+                (None, None) => _ = timeout(delay, signal.changed()).await,
+                (Some(_), None) => return Err(Refusal::Failed(Error::PredecessorFailed)),
+                (_, Some(_)) => return Err(Refusal::Duplicate),
+            }
+            delay = RETRY_DELAY.min(2 * delay);
+        };
+        if self.named_call.is_some() {
+            self.check_content(after).await?;
+        }
+        let committee = identity.consortium.get_committee();
+        let versions =
+            Versions::read_request(&source.entry.request, &self.record.streams, &committee);
+        Ok(self.source_versions.insert(versions).clone())
+    }
+
+    /// Fails if the ledger holds other content than the client's last call with the recorded id `after`, or
+    /// than a call that it builds on.
+    async fn check_content(&self, after: RequestId) -> Result<(), Refusal> {
+        let (mut request_ids, mut visited_ids) = (vec![after], HashSet::from([after]));
+        while let Some(request_id) = request_ids.pop() {
+            let result = match self.find_call(request_id) {
+                Some(NamedCall::Pending(call)) => call.result.clone().await,
+                Some(NamedCall::Completed(result)) => result,
+                None => continue,
+            };
+            let content = match result {
+                UpdateResult::Diverged => return Err(Refusal::Diverged),
+                UpdateResult::Absent(content) | UpdateResult::Undecided(content) => content,
+                _ => continue,
+            };
+            let identity = &self.chains.reader.pool.identity;
+            if self
+                .find_entry(request_id)
+                .await?
+                .is_some_and(|it| !content.is_recorded_in(it, identity))
+            {
+                return Err(Refusal::Diverged);
+            }
+            request_ids
+                .extend(content.predecessor_ids.iter().filter(|&&it| visited_ids.insert(it)));
+        }
+        Ok(())
+    }
+
+    fn get_after(&self) -> RequestId {
+        self.record.after.expect("the record has an `after`")
+    }
+
+    fn find_call(&self, request_id: RequestId) -> Option<NamedCall> {
+        self.chains.state.lock().updates.find_call(request_id, self.number?)
+    }
+
+    async fn find_entry(
+        &self,
+        request_id: RequestId,
+    ) -> Result<Option<CommitCertificate>, Refusal> {
+        self.chains.find_entry(request_id).await.map_err(Refusal::Failed)
+    }
+}
+
+impl Refusal {
+    fn new_unstated(update: &StreamUpdate) -> Self {
+        Self::Failed(Error::VersionSource(update.name.clone()))
+    }
+
+    pub fn to_error(&self) -> Error {
+        match self {
+            Self::Failed(error) => error.clone(),
+            _ => Error::PredecessorFailed,
+        }
+    }
+}

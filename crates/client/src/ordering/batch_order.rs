@@ -1,0 +1,65 @@
+//! The order of the updates in a batch or a file.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use kiravale_types::stream::StreamUpdate;
+
+use super::updates::{UpdateCall, UpdateResult};
+
+const MIN_PRUNING_LENGTH: usize = 1024;
+
+/// The last update of each stream.
+#[derive(Default)]
+pub(crate) struct BatchOrder {
+    streams: HashMap<String, LastUpdate>,
+    /// The number of streams at which [`BatchOrder::prune_streams`] is next due.
+    pruning_length: usize,
+}
+
+struct LastUpdate {
+    call: Arc<UpdateCall>,
+    expected_version: Option<u64>,
+    base: Option<Arc<UpdateCall>>,
+}
+
+/// The updates that precede one of the same stream.
+#[derive(Default, Clone)]
+pub(super) struct BatchPredecessors {
+    /// The last one, if this one expects no later version. It must not be overtaken, but may fail.
+    pub competitor: Option<Arc<UpdateCall>>,
+    /// The one that it builds on: the last one, or else the base of `competitor`.
+    pub base: Option<Arc<UpdateCall>>,
+}
+
+impl BatchOrder {
+    pub(super) fn find_predecessors(&self, update: &StreamUpdate) -> BatchPredecessors {
+        let Some(last) = self.streams.get(&update.name) else { return Default::default() };
+        match update.expected_version.filter(|&it| it <= last.expected_version.unwrap_or(0)) {
+            Some(version) => BatchPredecessors {
+                competitor: Some(last.call.clone()),
+                base: last.base.clone().filter(|_| version > 0),
+            },
+            None => BatchPredecessors { competitor: None, base: Some(last.call.clone()) },
+        }
+    }
+
+    pub(super) fn insert_call(&mut self, updates: &[StreamUpdate], call: &Arc<UpdateCall>) {
+        for update @ &StreamUpdate { expected_version, .. } in updates {
+            let (call, base) = (call.clone(), self.find_predecessors(update).base);
+            self.streams.insert(update.name.clone(), LastUpdate { call, expected_version, base });
+        }
+    }
+
+    /// Removes the streams whose last update is recorded. The next row of one then counts as its first,
+    /// which has the same effect.
+    pub(super) fn prune_streams(&mut self) {
+        if self.streams.len() >= self.pruning_length {
+            self.streams.retain(|_, last| {
+                !matches!(last.call.result.clone().now_or_never(), Some(UpdateResult::Recorded(_)))
+            });
+            self.pruning_length = MIN_PRUNING_LENGTH.max(2 * self.streams.len());
+        }
+    }
+}
