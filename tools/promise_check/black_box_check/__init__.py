@@ -1,0 +1,1 @@
+"""Runs validators under load and faults, and checks each answer (docs/guarantees.md)."""
