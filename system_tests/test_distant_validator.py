@@ -1,6 +1,7 @@
 """Starts that a quorum needs. Only `pytest.fail` counts as an expected failure."""
 
 import json
+import re
 import socket
 import threading
 import time
@@ -80,9 +81,9 @@ def check_first_commit(devnet: Devnet) -> None:
     [
         0.45,
         pytest.param(
-            0.6,
+            0.8,
             marks=pytest.mark.xfail(
-                raises=pytest.fail.Exception, strict=False, reason="it needs 7.5 to 9 round trips"
+                raises=pytest.fail.Exception, strict=True, reason="it needs 7.5 to 9 round trips"
             ),
         ),
     ],
@@ -107,6 +108,29 @@ def test_commits_resume_within_5_s_of_the_start_of_a_distant_validator(
             stack.enter_context(devnet.run_validator(validator))
         stack.enter_context(devnet.run_validator(3))
         check_first_commit(devnet)
+
+
+def test_a_distant_validator_downloads_250_blocks_within_5_s(tmp_path: Path) -> None:
+    """K345, with a delay of 150 ms in each direction."""
+    devnet = Devnet(tmp_path)
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        devnet.stop_devnet_validator(3)
+        height = max(devnet.submit_record("LC-1", "x")["entry"]["height"] for _ in range(250))
+    with ExitStack() as stack:
+        for validator in range(4):
+            move_behind_proxies(devnet, stack, validator, 0.3)
+        for validator in range(3):
+            stack.enter_context(devnet.run_validator(validator))
+        devnet.submit_record("LC-1", "x")
+        address = stack.enter_context(devnet.run_validator(3))[1]
+        start = time.monotonic()
+
+        def read_height() -> int:
+            text = devnet.run_command("curl", "--silent", "--noproxy", "*", f"{address}/metrics")
+            return max(map(int, re.findall(r"(?m)^kiravale_height (\d+)", text)), default=0)
+
+        wait_until(lambda: read_height() >= height)
+        assert time.monotonic() - start <= RECOVERY_LIMIT_S
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 6 round trips")

@@ -20,3 +20,6 @@ We later measured what that could gain. In the test's setup at 450 ms, the first
 rotation by 6.7 to 7.8 s (four runs each, on a saturated machine). So learning the set and downloading its seal would have to take about two round trips,
 instead of seven. That needs links that open across different sets and unknown keys, which we did not build.
 `test_commits_resume_within_5_s_of_the_start_of_a_distant_validator` is expected to fail.
+
+It now needs 7.5 to 9 round trips, so its case at 450 ms passes. At 600 ms the result lay on both sides of 5 s, and a non-strict expected failure accepted both, which tested
+nothing. That case is now a strict expected failure at 800 ms, where 7.5 round trips take 6 s. **The bug is still open, also at 600 ms.**
