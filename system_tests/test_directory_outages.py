@@ -1,6 +1,7 @@
 """State directories that disappear and return, on more than f of four validators."""
 
 import os
+import re
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import Devnet, wait_until
 
 OUTAGE_MESSAGE = 'see "A missing directory" in docs/runbooks.md'
@@ -162,6 +164,61 @@ def test_log_that_returns_after_a_rejoin_is_discarded(devnet: Devnet) -> None:
         exchange_directory(devnet, 3, "vote-log", "substitute", "original")
         check_recovery(devnet, entry)
     assert {log: log.read_bytes() for log in path.glob("*.damaged")} == outdated_logs
+
+
+def test_logs_that_return_to_over_f_validators_after_their_rejoins_keep_the_later_votes(
+    devnet: Devnet,
+) -> None:
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            devnet.stop_devnet_validator(validator)
+            exchange_directory(devnet, validator, "vote-log", "original", "substitute")
+            stack.enter_context(devnet.run_validator(validator))
+            devnet.require_vote(validator)
+        entry = devnet.submit_record("LC-1", "issued")["entry"]
+        with devnet.pause_validators(*AFFECTED):
+            for validator in AFFECTED:
+                exchange_directory(devnet, validator, "vote-log", "substitute", "original")
+        check_recovery(devnet, entry)
+
+
+@mark_open_bug("K938")
+def test_over_f_validators_that_restart_with_their_returned_logs_vote(devnet: Devnet) -> None:
+    for validator in AFFECTED:
+        devnet.require_vote(validator)
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            devnet.stop_devnet_validator(validator)
+            exchange_directory(devnet, validator, "vote-log", "original", "substitute")
+            stack.enter_context(devnet.run_validator(validator))
+            devnet.require_vote(validator)
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            exchange_directory(devnet, validator, "vote-log", "substitute", "original")
+            stack.enter_context(devnet.run_validator(validator))
+
+        def read_final_phases() -> str | None:
+            output = devnet.run_script("kiravale status --json || true")
+            return output if len(re.findall('"voting"|"rejoining"', output)) == 4 else None
+
+        phases = wait_until(read_final_phases)
+        require_promise(phases.count('"rejoining"') < len(AFFECTED), "over f validators rejoin")
+
+
+def test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end(devnet: Devnet) -> None:
+    verify = ("audit", "verify", str(devnet.stop_devnet_validator(3)))
+    exchange_directory(devnet, 3, "ledger", "original", "substitute")
+    with devnet.run_validator(3):
+        devnet.wait_until_voting(3)
+    exchange_directory(devnet, 3, "ledger", "substitute", "original")
+    assert "another ledger directory" in devnet.run_failing_command(*verify, expected_code=6)
+    option = f"--data-directory={devnet.get_data_directory(3)}"
+    with devnet.pause_validators(0, 1, 2), devnet.start_command("validator started", "run", option):
+        pass
+    assert "no quorum has confirmed" in devnet.run_failing_command(*verify, expected_code=6)
+    with devnet.run_validator(3):
+        devnet.wait_until_voting(3)
+        devnet.run_command("kiravale", *verify)
 
 
 def test_log_that_is_deleted_and_copied_back_is_accepted_only_with_its_last_vote(

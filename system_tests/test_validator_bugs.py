@@ -171,17 +171,15 @@ def is_stopped(process_id: int) -> bool:
     return False
 
 
-@mark_open_bug("K124")
 def test_a_start_reports_a_deleted_vote_log(new_devnet: Devnet) -> None:
-    new_devnet.wait_until_voting(3)
+    new_devnet.require_vote(3)
     path = new_devnet.stop_devnet_validator(3)
     shutil.rmtree(path / "vote-log")
     with new_devnet.run_validator(3):
-        new_devnet.wait_until_voting(3)
-    require_promise(has_damage_record(path, "vote-log"), "no damage record names vote-log")
+        new_devnet.require_vote(3)
+    assert has_damage_record(path, "vote-log")
 
 
-@mark_open_bug("K231")
 def test_a_start_reports_a_last_certificate_with_a_wrong_checksum(new_devnet: Devnet) -> None:
     path, process_id = new_devnet.get_data_directory(3), new_devnet.find_process_id(3)
     manifest_path = path / "ledger/manifest"
@@ -204,7 +202,7 @@ def test_a_start_reports_a_last_certificate_with_a_wrong_checksum(new_devnet: De
     manifest_path.write_bytes(content)
     with new_devnet.run_validator(3):
         new_devnet.wait_until_voting(3)
-    require_promise(has_damage_record(path, "manifest"), "no damage record names the manifest")
+    assert has_damage_record(path, "manifest")
 
 
 @mark_open_bug("K551")

@@ -8,8 +8,7 @@
 **Cause.** Those paths only logged.
 
 **Fix.** Each records a finding, unless a new key or a restore explains it. A missing ledger counts if the vote log
-shows an earlier start. A deleted vote log looks like a restore, and a trade index file with invalid first and last
-pages like a rotation, so neither is reported.
+shows an earlier start. A trade index file with invalid first and last pages looks like a rotation, and is not reported.
 
 **Test.** `start_reports_an_edited_format_or_history_file` and `start_reports_an_edited_vote_log_and_a_deleted_ledger`,
 which failed without the findings of `format` and of the vote log.
@@ -17,5 +16,5 @@ which failed without the findings of `format` and of the vote log.
 
 **Cost.** A replaced ledger volume now causes a damage record.
 
-**Still open.** A deleted vote log leaves no damage record.
-`test_a_start_reports_a_deleted_vote_log` in `system_tests/test_validator_bugs.py` is the expected failure.
+**A deleted vote log** is now told from a restore by [`last-vote-log.json`](bug-k929-hidden-substitute-completes-rotation.md), which `restore` removes. It is recorded at once if the directory is that of the last vote.
+Otherwise that directory may yet return, so it is recorded at the next vote, and not at all on a mount point from before the last vote. See `test_a_start_reports_a_deleted_vote_log` and `missing_log_is_a_finding_unless_it_returns_or_is_only_unmounted`. An editor who also deletes that file leaves only the Rejoin entry.

@@ -29,6 +29,8 @@ A key rotation uses the same filter, because the retired key has voted only in s
 
 **Open.** A conversion from version 1, a reconstruction and a start without a ledger still read the whole log. Without a ledger any batch may be the
 last copy, so a fix must load them on demand. `start_without_a_ledger_does_not_load_the_whole_log` is the expected failure.
+The checks of such a start for an earlier run and for the key no longer load any batch. Three ways to spare the replay were rejected by reading: mapping the file counts in the resident size and
+lets an editor change verified bytes; waiting for the peers' ledgers deadlocks if all have lost theirs; and building the blocks before the core starts needs a log that was never pruned.
 
 **With 31 validators** the largest RSS of `slow_validator.toml` [halved](../cost-of-the-fixes.md), but two of three runs still exceed 1 GB. We first suspected
 the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.

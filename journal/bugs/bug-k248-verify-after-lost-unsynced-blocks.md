@@ -16,3 +16,7 @@ Only an fsync of the blocks before each write of `head` would rule those files o
 
 **Test.** `verify_tells_a_power_loss_from_a_truncation` is the expected failure. `verify_refuses_zeros_in_unsynced_blocks_of_another_boot`
 replaces the attempt's test, which required status 0.
+
+**The opposite use of the boot is sound.** Without a reboot, no power loss explains missing bytes, so `audit verify` exits with 1 instead of 6. Release 0.4.0 had dropped that with its test.
+The boot is bound to the device and the inode, so a snapshot still gives 6; only the formats before 0.4.0 rely on `clock.json`.
+See `verify_refuses_a_truncation_that_no_power_loss_explains` and `verify_refuses_a_truncation_after_a_kill_but_not_in_a_snapshot`.

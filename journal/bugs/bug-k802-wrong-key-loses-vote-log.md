@@ -28,8 +28,11 @@ the secret by a retired key. Another key is now accepted only as the successor o
   log of 0.1.0 is refused too, until that log is moved away (`released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes`).
 - Without a vote log, any key rebuilt the indexes. A key outside the set is now refused if the ledger names another
   (`start_with_a_wrong_key_and_no_vote_log_changes_no_file`). Another validator's key left the same files as an owner that has lost its log and its secret, so `init`, `restore` and each start
-  now write `owner-public-key`, and another member's key is refused too. A directory of an earlier release gets that file at its first start.
+  now write `owner-public-key`, and another member's key is refused too. That first needed a ledger, as a model-made test showed (K956). A directory of an earlier release gets that file at its first start.
   It also lets a replica start after the loss of its random secret, which was refused (`test_a_restored_replica_starts_after_the_loss_of_its_random_secret`).
 - Any key in `validator.key` counted as retired if `next-validator.key` held the current one. Swapped files thus deleted the new key, and an editor's key got its own vote log
   authenticated. The retired key must now be an earlier key of the same member (`start_with_swapped_key_files_changes_no_file`).
   That caused [K928](bug-k928-second-key-of-a-joining-machine.md).
+
+**A refusal too many.** With the right key and a `storage-secret` from before the rotation, the start was refused until that key had signed a vote, and the remedy discarded the log. A log that the key's secret
+authenticates now proves the owner too (`secret_file_from_before_the_rotation_refuses_no_start_and_loses_no_log`).

@@ -4,8 +4,9 @@
 
 **Cause.** A block took an unknown validator set for proof of a forged head if its hash equaled that of the served head. The accuser chooses the omitted entry, and can copy that hash from a true head of a retired set.
 
-**Fix.** The served head itself must fail to verify. The API and the evidence pool apply that at once, and blocks from protocol 5 on, because those of protocol 4 must equal the blocks of release 0.4.0.
+**Fix.** The served head itself must fail to verify. The API, the evidence pool and the builder apply that at once. A first fix kept the old rule in every block of protocol 4. That is needless: validators of 0.5.0
+link only to one another, and every reader applies a block with fewer entries. Only a block that is certified already is rebuilt by the old rule.
 
-**Test.** `forged_omission_under_a_retired_sets_hash_convicts_nobody`, whose last assertion shows what remains until the activation.
+**Test.** `forged_omission_under_a_retired_sets_hash_convicts_nobody` and `forged_omission_is_recorded_only_in_a_block_that_release_0_4_0_has_certified`. Validators that still run 0.4.0 keep the bug.
 
 **Cost.** One more verification of a head for such evidence.

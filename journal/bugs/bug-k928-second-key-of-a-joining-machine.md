@@ -12,3 +12,7 @@ vote log, since that key has never voted. An editor thus gains what `init` with 
 **Tests.** `test_a_joining_machine_votes_with_its_next_key`, the former expected failure, and `key_that_no_set_has_had_authenticates_only_an_empty_log`.
 
 **Cost.** None.
+
+**K955, a regression of this fix,** which a model-made test found. Release 0.4.0 had voted under the secret of such a key, which stayed in a read-only `validator.key`. The upgrade lost that log, and the second start was refused.
+A secret that the approved key has wrapped is now trusted, and the key's signature in `key-succession` shows that it was the directory's
+(`log_that_release_0_4_0_has_kept_under_an_unmoved_key_of_no_set_is_intact_at_each_start`).

@@ -24,3 +24,5 @@ A substitute of the same key that had rejoined passed all three.
 **Cost.** Two small reads before a process's first vote, and two fsyncs if the directory has changed. Unmeasured. After `vote-log/` is moved to another volume, `replace-storage-secret` is refused until the validator has voted there.
 
 **Limit.** Until its first vote under this release, and in a copy of the whole data directory, no file names the directory. An intact log of the same key then counts as current.
+
+**K939** was the same cause in `replace-storage-secret`, which a model-made test showed on real processes.

@@ -12,3 +12,6 @@ so `DamageLog` itself also ignores every finding during an outage. Nothing can b
 **Tests.** `outage_that_begins_at_any_step_of_a_check_is_no_finding` replaces each directory after each read of a scrub. It failed while only the reads from the device were pinned. See also `damage_log_ignores_findings_only_during_an_outage`.
 
 **Cost.** A comparison of at most three paths per read of a segment. Unmeasured.
+
+**K943** was one of those other callers, which a model-made test showed: the scrub of a run. An outage of `trade-index/`, which is not pinned for the process, also counted as damage.
+It now causes only a rebuild (`outage_of_the_directory_is_no_finding_and_its_deletion_is_one`).

@@ -42,7 +42,14 @@ pub struct ClusterDirectory {
     auditor_keys: Vec<SecretKey>,
     monitor_key: SecretKey,
     ports: PortReservation,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for ClusterDirectory {
+    /// Closing is not enough: a child that another thread is starting holds a copy of the descriptor.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,16 +102,8 @@ impl ClusterDirectory {
         genesis.validate()?;
         let manifest = Manifest::new(options)?;
         let path = path.to_owned();
-        let directory = Self {
-            path,
-            manifest,
-            genesis,
-            client_keys,
-            auditor_keys,
-            monitor_key,
-            ports,
-            _lock: lock,
-        };
+        let directory =
+            Self { path, manifest, genesis, client_keys, auditor_keys, monitor_key, ports, lock };
         directory.write_files(options, &validator_keys, &governance_keys)?;
         Ok(directory)
     }
@@ -134,7 +133,7 @@ impl ClusterDirectory {
             manifest,
             ports: assign_ports(&mut genesis)?,
             genesis,
-            _lock: lock,
+            lock,
         };
         let data_paths =
             Vec::from_iter(directory.iter_validators().map(|it| directory.get_data_directory(it)));
@@ -361,4 +360,20 @@ fn replace_file(path: &Path, text: &str) -> Result<()> {
     Disk::default()
         .replace_file(path, text.as_bytes())
         .with_context(|| format!("cannot write {path:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lock_ends_although_a_starting_child_holds_its_descriptor() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("cluster");
+        let directory = ClusterDirectory::create(&path, &ClusterOptions::new(4)).unwrap();
+        let _inherited = directory.lock.try_clone().unwrap();
+        assert!(ClusterDirectory::open(&path).is_err());
+        drop(directory);
+        ClusterDirectory::open(&path).unwrap();
+    }
 }

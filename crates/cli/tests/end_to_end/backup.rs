@@ -753,6 +753,47 @@ fn verify_tells_a_power_loss_from_a_truncation() {
 }
 
 #[test]
+fn verify_refuses_a_truncation_that_no_power_loss_explains() -> Result<()> {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, SECOND_RELEASE, &["cluster", "later"]);
+    let current_boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    // The first ledger was synced. The second was not, but no reboot has followed.
+    for (directory, boot_id) in
+        [("later/data", "earlier"), ("cluster/validator-3", current_boot_id.as_str())]
+    {
+        let clock = format!(r#"{{"boot_id": {boot_id:?}}}"#);
+        workspace.write_file(&format!("{directory}/clock.json"), clock);
+        let verify = format!("{VERIFY} {directory}");
+        workspace.run_command(&verify);
+        let path = workspace.get_path(directory).join("ledger/segments/00000000.segment");
+        let bytes = fs::read(&path)?;
+        fs::write(&path, &bytes[..bytes.len() - 2000])?;
+        assert_contains(&workspace.run_failing_command(&verify), "the first bad position");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn verify_refuses_a_truncation_after_a_kill_but_not_in_a_snapshot() -> Result<()> {
+    let mut cluster = LoadedCluster::start(ModeKind::Bft).await?;
+    cluster.require_progress().await?;
+    cluster.submit_records(20, 4000).await?;
+    cluster.processes.kill_validators(&VALIDATORS).await?;
+    let (workspace, path) = (&cluster.workspace, cluster.get_path(AFFECTED, ""));
+    let segment =
+        fs::File::options().write(true).open(path.join("ledger/segments/00000000.segment"))?;
+    let committee = kiravale_types::Committee::new(cluster.processes.get_directory().get_genesis());
+    let source = kiravale_ledger::LedgerSource::open(&path.join("ledger"), committee.into())?;
+    segment.set_len(source.get_durable_bytes().unwrap())?;
+    let message = workspace.run_failing_command(&format!("{VERIFY} cluster/validator-3"));
+    assert_contains(&message, "the first bad position");
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").arg(path).arg(workspace.get_path("snapshot")).status()?.success());
+    workspace.run_command_with_code(&format!("{VERIFY} snapshot"), UNKNOWN_END_CODE);
+    Ok(())
+}
+
+#[test]
 fn verify_reports_an_edit_of_unsynced_blocks_that_no_power_loss_explains() {
     let message =
         verify_edited_segment("cluster/validator-3", 1, |bytes| *bytes.last_mut().unwrap() ^= 1);

@@ -11,6 +11,9 @@ pub struct EvidenceFilter<'a> {
     parent: &'a ChainState,
     epoch: Epoch,
     rules: RuleVersion,
+    /// Those of its verification. Only validators of one release build a block, so in any protocol they
+    /// skip what release 0.4.0 took for valid, unless they rebuild a block that it has certified.
+    max_rules: RuleVersion,
     /// The keys that earlier entries of the block flag.
     flagged: Vec<PublicKey>,
     /// The authors of invalid evidence in the block. Their other evidence in it is skipped
@@ -24,9 +27,10 @@ impl<'a> EvidenceFilter<'a> {
         parent: &'a ChainState,
         epoch: Epoch,
         rules: RuleVersion,
+        max_rules: RuleVersion,
     ) -> Self {
         let (flagged, distrusted) = Default::default();
-        Self { committee, parent, epoch, rules, flagged, distrusted }
+        Self { committee, parent, epoch, rules, max_rules, flagged, distrusted }
     }
 
     /// Returns whether to record `entry`, an evidence entry that no other rule of R1 skips.
@@ -36,7 +40,7 @@ impl<'a> EvidenceFilter<'a> {
             return false;
         };
         let Some(evidence) = self.decode_new_evidence(entry) else { return false };
-        let is_valid = evidence.verify_with_rules(self.committee, Some(self.rules)).is_ok();
+        let is_valid = evidence.verify_with_rules(self.committee, Some(self.max_rules)).is_ok();
         if is_valid {
             self.flagged.push(evidence.accused);
         } else {

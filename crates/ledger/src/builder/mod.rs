@@ -157,7 +157,7 @@ impl BlockBuilder {
             governance: GovernanceFilter::new(&self.roles, registry, location, rules),
             roles: &self.roles,
             quotas: QuotaMeter::new(&parent, timestamp),
-            evidence: EvidenceFilter::new(committee, &parent, draft.epoch, rules),
+            evidence: EvidenceFilter::new(committee, &parent, draft.epoch, rules, max_rules),
             index,
             pending: &mut self.pending,
             ancestors,

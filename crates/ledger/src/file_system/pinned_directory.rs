@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags, openat};
+use rustix::fs::{Dir, Mode, OFlags, openat};
 
 /// A path, and the directory that it named when it was opened.
 #[derive(Debug)]
@@ -51,6 +51,12 @@ impl PinnedDirectory {
 
     pub(super) fn sync_entries(&self) -> io::Result<()> {
         self.file.sync_all()
+    }
+
+    /// Returns the names of the entries, even if a mount hides the directory.
+    pub(super) fn list_names(&self) -> io::Result<Vec<String>> {
+        let entries = Dir::read_from(self)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     /// Returns the path, which may name another directory by now.

@@ -92,6 +92,10 @@ pub struct LedgerOptions {
     /// Whether that copy holds all that its last complete run has copied. An earlier format does not state
     /// that, so its conversion does.
     pub is_complete_copy: bool,
+    /// Whether a later writer has used another directory, so that even a closed ledger may lack its commits.
+    pub is_superseded: bool,
+    /// Whether no reboot has followed the last opening, so that no power loss explains a torn record.
+    pub is_same_boot: bool,
     /// Lets another thread cancel the opening.
     pub opening_gate: OpeningGate,
     /// The length of a full segment file. It must not change for an existing ledger.
@@ -119,6 +123,8 @@ impl Default for LedgerOptions {
             damage_log: DamageLog::default(),
             is_copy: false,
             is_complete_copy: false,
+            is_superseded: false,
+            is_same_boot: false,
             opening_gate: OpeningGate::default(),
             segment_bytes: Self::SEGMENT_BYTES,
             certificate_interval_bytes: Self::CERTIFICATE_INTERVAL_BYTES,

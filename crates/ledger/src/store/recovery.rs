@@ -77,7 +77,8 @@ pub fn recover_ledger(
     let mut restored_paths = Vec::new();
     if is_converted {
         manifest.write_file(directory, &options)?;
-    } else if has_segments && !is_manifest_used {
+    } else if has_segments && !is_manifest_used || options.is_same_boot && manifest.has_corrupt_slot
+    {
         restored_paths.push(directory.join(layout::MANIFEST_FILE));
         options.damage_log.record_file(&restored_paths[0]);
     }
@@ -180,6 +181,7 @@ impl Recovery<'_> {
     /// Returns whether the last writer has relied on no block after `end_offset`.
     fn is_last_commit(&self, end_offset: u64) -> bool {
         match self.manifest.get_state() {
+            _ if self.options.is_superseded => false,
             Some(LedgerState::Closed) => self.manifest.get_durable_bytes() == Some(end_offset),
             Some(LedgerState::Open | LedgerState::ClosedPrefix) => self.options.is_copy,
             Some(LedgerState::Unconfirmed) | None => false,

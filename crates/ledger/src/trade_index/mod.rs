@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 
 use self::run::Run;
 use crate::store::{IndexRun, is_damage};
-use crate::{DamageLog, Disk, FileSystem, StorageKey};
+use crate::{DamageLog, Disk, FileSystem, PinnedDirectory, StorageKey};
 
 /// The entries in memory are read again after a restart, so their bytes are bounded too.
 const MAX_RECENT_BYTES: u64 = 128 << 20;
@@ -29,6 +29,8 @@ const MAX_RUN_ENTRY_COUNT: u64 = 64 << 20;
 /// The trade index in one directory. Every method may block on the disk.
 pub struct TradeIndex {
     directory: PathBuf,
+    /// The directory that holds the runs.
+    pin: Mutex<PinnedDirectory>,
     disk: Disk,
     /// The source of the keys of new runs' MACs.
     key: RwLock<StorageKey>,
@@ -90,6 +92,7 @@ impl TradeIndex {
         }
         let (directory, state) = (directory.to_owned(), RwLock::new(state));
         Ok(Self {
+            pin: PinnedDirectory::open(&directory)?.into(),
             directory,
             disk: Disk::default(),
             key: RwLock::new(key),
@@ -236,8 +239,17 @@ impl TradeIndex {
             return Ok(());
         }
         self.disk.check_directories()?;
-        tracing::error!(%error, "the trade index is damaged; rebuilding it");
-        damage_log.record_file(&self.directory);
+        let mut pin = self.pin.lock();
+        // The index is derived, so the validator need not wait for its volume.
+        if pin.check_identity().is_err() && !pin.is_deleted() {
+            tracing::warn!(%error, "the trade index was unmounted or replaced; rebuilding it");
+        } else {
+            tracing::error!(%error, "the trade index is damaged; rebuilding it");
+            damage_log.record_file(&self.directory);
+        }
+        if let Ok(current) = PinnedDirectory::open(&self.directory) {
+            *pin = current;
+        }
         self.clear_entries()
     }
 

@@ -143,6 +143,12 @@ impl<F: FileSystem> VoteLog<F> {
             file.sync_data()?;
             let mut writer = FileWriter::new(file, key, header, *length, last_tag);
             if header.sequence == log.sequence {
+                if last_group.has_lost_mark {
+                    log.store_sync_mark(SyncMark {
+                        marker: header.marker,
+                        synced_length: *length,
+                    })?;
+                }
                 writer.resume_file(last_group.number)?;
                 log.writer = Some(writer);
             } else {
@@ -160,6 +166,13 @@ impl<F: FileSystem> VoteLog<F> {
         Ok(directory.read_files(key, || |_: &Bytes| false)?.is_ok_and(|files| {
             files.iter().all(|file| file.header.version > 1) && !has_authentic_record(&files)
         }))
+    }
+
+    /// Returns whether `key` authenticates an intact log in `directory`. It changes no file.
+    pub fn has_key(file_system: F, directory: &Path, key: &StorageKey) -> io::Result<bool> {
+        let directory = LogDirectory { file_system, path: directory.to_owned() };
+        let files = directory.read_files(key, || |_: &Bytes| false)?;
+        Ok(files.and_then(|files| directory.authenticate_files(&files)).is_ok())
     }
 
     /// Fails if this process may not read the newest file in `directory`, or if that has a later
@@ -195,12 +208,8 @@ impl<F: FileSystem> VoteLog<F> {
         self.run_or_poison(|log| {
             let Some(writer) = &mut log.writer else { return Ok(()) };
             writer.sync_file()?;
-            let file = match &mut log.sync_mark_file {
-                Some(file) => file,
-                absent => absent.insert(log.directory.open_sync_mark()?),
-            };
-            file.overwrite_start(&writer.get_sync_mark().encode())?;
-            file.sync_data()?;
+            let mark = writer.get_sync_mark();
+            log.store_sync_mark(mark)?;
             log.update_tracker();
             Ok(())
         })
@@ -307,6 +316,15 @@ impl<F: FileSystem> VoteLog<F> {
         Ok(self.writer.replace(writer))
     }
 
+    fn store_sync_mark(&mut self, mark: SyncMark) -> io::Result<()> {
+        let file = match &mut self.sync_mark_file {
+            Some(file) => file,
+            absent => absent.insert(self.directory.open_sync_mark()?),
+        };
+        file.overwrite_start(&mark.encode())?;
+        file.sync_data()
+    }
+
     fn create_pruner(&self) -> LogPruner<F> {
         LogPruner { directory: self.directory.clone(), first_kept_sequence: self.sequence }
     }
@@ -398,7 +416,12 @@ impl<F: FileSystem> LogDirectory<F> {
             let mut last_group = LastGroup::read(&mut reader)?;
             // A mark is torn only after the fsync of its group. One that has gone bad may have named it.
             if has_mark && sync_mark.is_none() {
-                last_group.synced_length = last_group.end_offset;
+                // No slot is written beside a torn mark, so a power loss does not explain both.
+                if last_group.has_lost_slot {
+                    return Ok(Err("both the sync mark and a parity slot are invalid".to_owned()));
+                }
+                (last_group.synced_length, last_group.has_lost_mark) =
+                    (last_group.end_offset, true);
             }
             let file = format::parse_file(
                 |offset| reader.read_part(offset..u64::MAX),

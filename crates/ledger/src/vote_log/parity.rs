@@ -50,6 +50,10 @@ pub struct LastGroup {
     pub end_offset: u64,
     /// The offset and the written content of a sector that is unreadable or wrong.
     pub restored_sector: Option<(u64, Bytes)>,
+    /// Whether a slot has been written and is invalid, so that it may have described a later group.
+    pub has_lost_slot: bool,
+    /// Whether the sync mark exists and is invalid.
+    pub has_lost_mark: bool,
 }
 
 impl ParityEncoder {
@@ -140,7 +144,13 @@ impl LastGroup {
         };
         let slots = file.read_part(area)?;
         let groups = slots.chunks_exact(SLOT_BYTES).filter_map(GroupParity::decode);
-        let Some(group) = groups.max_by_key(|it| it.number) else { return Ok(Self::default()) };
+        let group = groups.max_by_key(|it| it.number);
+        // The first group has the number 1, and the second uses the other slot.
+        let has_used_both = group.as_ref().is_some_and(|group| group.number > 1);
+        let has_lost_slot = slots.chunks_exact(SLOT_BYTES).any(|slot| {
+            GroupParity::decode(slot).is_none() && (has_used_both || slot.iter().any(|&it| it != 0))
+        });
+        let Some(group) = group else { return Ok(Self { has_lost_slot, ..Self::default() }) };
         let mut restored_sector = None;
         // An fsync also makes the length durable, so a shorter file proves that it did not complete.
         if group.offsets.end <= file.get_length() {
@@ -150,7 +160,15 @@ impl LastGroup {
             }
         }
         let Range { start: synced_length, end: end_offset } = group.offsets;
-        Ok(Self { number: group.number, synced_length, end_offset, restored_sector })
+        let (number, has_lost_mark) = (group.number, false);
+        Ok(Self {
+            number,
+            synced_length,
+            end_offset,
+            restored_sector,
+            has_lost_slot,
+            has_lost_mark,
+        })
     }
 
     /// Returns `part`, the stored bytes from `offset`, with the restored sector.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use super::authentication::Tag;
 use super::{LogDirectory, VoteLog};
-use crate::{Disk, FileSystem, read_from_device};
+use crate::{Disk, FileSystem, PinnedDirectory, read_from_device};
 
 /// Holds the last synced record of a log, from this process's first vote on. Clones share it.
 #[derive(Debug, Default, Clone)]
@@ -50,6 +50,20 @@ impl VoteTracker {
     /// Returns whether this process has synced a vote.
     pub fn has_vote(&self) -> bool {
         self.0.lock().is_some()
+    }
+}
+
+impl VoteLog {
+    /// Sets the log in `directory` aside, and copies the later one in `source` there. The newest file holds
+    /// every vote that still matters and is copied first, so a crash leaves a lost log or a valid one.
+    pub fn copy_later_log(
+        disk: Disk,
+        source: &Arc<PinnedDirectory>,
+        directory: &Path,
+    ) -> io::Result<()> {
+        let log_directory = LogDirectory { file_system: disk.clone(), path: directory.to_owned() };
+        log_directory.rename_damaged_files(u64::MAX)?;
+        disk.copy_files(source, directory, |name| name.ends_with(".log"))
     }
 }
 

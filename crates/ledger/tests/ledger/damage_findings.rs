@@ -129,6 +129,24 @@ fn start_reports_an_edited_certificate_record_but_no_torn_one() {
 }
 
 #[test]
+fn start_without_a_reboot_reports_a_head_slot_with_a_wrong_checksum() {
+    for (is_edited, is_same_boot) in itertools::iproduct!([false, true], [false, true]) {
+        let (checkpoint_interval_bytes, certificate_interval_bytes) = (1 << 20, 1 << 20);
+        let options = LedgerOptions {
+            checkpoint_interval_bytes,
+            certificate_interval_bytes,
+            is_same_boot,
+            ..build_options()
+        };
+        let (directory, _) = TestLedger::with_options(1, options.clone()).close_ledger();
+        edit_head_slot(directory.path(), 0, false, |it| it[3] ^= u8::from(is_edited));
+        open_ledger(directory.path(), options.clone());
+        let files = options.damage_log.take_record().map(|record| record.files);
+        assert_eq!(files, (is_edited && is_same_boot).then(|| vec!["manifest".to_owned()]));
+    }
+}
+
+#[test]
 fn start_reports_the_deletion_of_the_first_checkpoint() {
     let ((directory, _), options) = (TestLedger::new(10).close_ledger(), build_options());
     fs::remove_file(directory.path().join("index/checkpoint")).unwrap();

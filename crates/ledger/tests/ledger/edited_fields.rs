@@ -204,7 +204,8 @@ fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<Seco
                 cursor.edit_bytes(7, 7);
                 cursor.edit_integer(1);
                 cursor.edit_bytes(40, 32);
-                (0..2).for_each(|_| _ = cursor.edit_integer(8));
+                // The segment length, the protocol and the key id.
+                [8, 2, 8].into_iter().for_each(|length| _ = cursor.edit_integer(length));
             }
             "index/checkpoint" => cursor.edit_bytes(content.len() - MAC_BYTES, 8),
             // The first record has every field of a table, of a run or of a block.

@@ -4,9 +4,16 @@ use std::fs;
 use std::sync::Arc;
 
 use kiravale_ledger::{Ledger, LedgerOptions, read_protocol};
+use kiravale_types::encoding::encode;
+use kiravale_types::evidence::Evidence;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{INITIAL_PROTOCOL, PROTOCOL_VERSION};
-use kiravale_types::{Committee, Position};
+use kiravale_types::merkle::Frontier;
+use kiravale_types::receipt::{FalseRead, ReadReceipt, SearchQuery, ServedContent, ServedSearch};
+use kiravale_types::{
+    BlockDraft, Committee, Digest, Entry, EntryKind, Header, Height, Position, Request,
+    RequestContent,
+};
 use tempfile::TempDir;
 
 use crate::recovery::commit_set_change;
@@ -94,4 +101,51 @@ fn ledger_of_a_later_protocol_is_refused() {
         Ledger::open(directory.path(), CONSORTIUM.committee.clone(), build_options()).unwrap_err();
     assert!(error.to_string().contains("has blocks of protocol"), "{error}");
     assert_eq!(fs::read(path).unwrap(), bytes);
+}
+
+/// The accuser gives the omitted entry's head the set hash of the served head, which is of a retired set.
+#[test]
+fn forged_omission_is_recorded_only_in_a_block_that_release_0_4_0_has_certified() {
+    let consortium = TestConsortium::new(5, 1);
+    let (ledger_id, keys) = (consortium.committee.get_ledger_id(), &consortium.validator_keys);
+    let (mut ledger, _directory) = open_empty_ledger(&consortium.committee);
+    let draft = build_draft(&ledger.get_chain_state(), &[]);
+    let header = ledger.build(&draft).unwrap().unwrap().header;
+    let state = ledger.build(&force_protocol(draft, header, INITIAL_PROTOCOL)).unwrap().unwrap();
+    ledger.commit(&consortium.certify_header(state.header).into()).unwrap();
+    commit_set_change(&mut ledger, &consortium);
+    ledger.adopt_committee(ledger.find_next_set().unwrap().unwrap()).unwrap();
+    let parent = ledger.get_chain_state();
+    assert_eq!(parent.get_child_protocol(), INITIAL_PROTOCOL);
+
+    let certify_record = |height, number| {
+        let request = consortium.sign_request(0, &TestConsortium::build_content(number, b""));
+        consortium.certify_single_entry(Height(height), request)
+    };
+    let mut forged = certify_record(9, 2);
+    Arc::make_mut(&mut forged.head).votes.signatures.clear();
+    let query = SearchQuery::Request(forged.entry.request.get_key());
+    let content = ServedContent::Search(ServedSearch::new_empty(query, Position(1)));
+    let head = Some(certify_record(1, 1).head);
+    let receipt =
+        ReadReceipt { recent_head: Digest::ZERO, head, content }.sign(ledger_id, &keys[2]);
+    let read = FalseRead { omitted: Some(Box::new((&forged).into())), ..receipt.into() };
+    let payload = encode(&Evidence::from_false_read(ledger.get_committee(), read, None));
+    let content =
+        RequestContent { kind: EntryKind::Evidence, ..TestConsortium::build_content(3, &payload) };
+    let request = Request::sign(*ledger_id, &keys[0], &content).unwrap();
+    let draft = build_draft(&parent, std::slice::from_ref(&request));
+    let state = ledger.build(&draft).unwrap().unwrap();
+    assert!(state.convictions.is_empty());
+
+    let mut frontier = Frontier::default();
+    let reader = ledger.get_reader();
+    let mut entries = reader.read_range(Position(0), 99, u64::MAX, &parent.header).unwrap().entries;
+    let Header { height, timestamp, entry_count, .. } = state.header;
+    entries.push(Entry { position: Position(entry_count), height, timestamp, request });
+    frontier.append_leaves(entries.iter().map(Entry::compute_leaf_hash).collect());
+    let (entry_count, tree_root) = (entry_count + 1, frontier.compute_root());
+    let voted_hash = Some(Header { entry_count, tree_root, ..state.header }.compute_hash());
+    let state = ledger.build(&BlockDraft { voted_hash, ..draft }).unwrap().unwrap();
+    assert_eq!((Some(state.head), state.convictions.len()), (voted_hash, 1));
 }

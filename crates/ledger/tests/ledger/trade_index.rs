@@ -170,6 +170,27 @@ fn damage_before_the_start_is_left_for_the_check_to_report() {
 }
 
 #[test]
+fn outage_of_the_directory_is_no_finding_and_its_deletion_is_one() {
+    for is_deleted in [false, true] {
+        let (root, test) = (tempfile::tempdir().unwrap(), crate::support::TestLedger::new(0));
+        let [path, hidden_path] = ["trade-index", "hidden"].map(|name| root.path().join(name));
+        let index = open_index(&path);
+        fill_index(&index);
+        fs::rename(&path, &hidden_path).unwrap();
+        fs::create_dir(&path).unwrap();
+        if is_deleted {
+            fs::remove_dir_all(hidden_path).unwrap();
+        }
+        let reader = test.ledger.get_reader();
+        let checker = reader.create_checker(crate::repair::Peer::new(&test));
+        checker.with_trade_index(index.clone()).check_ledger(None).unwrap();
+        assert_eq!(reader.get_damage_log().take_record().is_some(), is_deleted);
+        fill_index(&index);
+        assert_complete(&index);
+    }
+}
+
+#[test]
 fn key_replacement_discards_the_runs_that_the_previous_key_has_forged() {
     let (directory, key) = (crate::support::create_directory(), StorageKey::generate());
     fill_index_with(&open_index(directory.path()), |_| 0);

@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{DirectoryKind, LedgerEnd, LedgerSource, TornWrites};
 use kiravale_types::Committee;
 
+use crate::common::clock::has_clock_of_this_boot;
+use crate::storage::directory_guard::{LedgerUse, find_ledger_use};
 use crate::storage::state_replacement::check_restore_complete;
 
 /// It differs from a data directory's, so that no validator runs on a backup.
@@ -29,6 +31,8 @@ pub struct StoredLedger {
     is_backup: bool,
     /// Whether it is a backup that holds all that its last complete run has copied.
     is_usable_backup: bool,
+    /// Whether no reboot has followed the start of its last writer, so that it has had no power loss.
+    is_same_boot: bool,
     accepts_prefix: bool,
 }
 
@@ -60,8 +64,16 @@ impl StoredLedger {
             [INCOMPLETE_FILE, FINISHED_FILE].map(|name| has_earlier_format && has_file(name));
         let (is_backup, has_length) =
             (has_file(BACKUP_VERSION_FILE), source.get_durable_bytes().is_some());
+        let mut uses = parents.iter().map(|parent| find_ledger_use(parent, path));
+        let ledger_use = uses.find(|&it| it != LedgerUse::Unknown).unwrap_or(LedgerUse::Unknown);
+        // Releases without that history stated their boot only in the clock's file.
+        let is_same_boot = ledger_use == LedgerUse::SameBoot
+            || has_earlier_format && parents.into_iter().any(has_clock_of_this_boot);
         let (unknown_end_cause, is_usable) = match end {
             _ if is_incomplete => (Some("the backup is incomplete"), false),
+            LedgerEnd::Closed if ledger_use == LedgerUse::Superseded => {
+                (Some("its validator has run with another ledger directory since"), false)
+            }
             LedgerEnd::Closed | LedgerEnd::Running => (None, false),
             LedgerEnd::EarlierFormat if is_finished && has_length => (None, false),
             LedgerEnd::EarlierFormat if is_finished => (Some("no file states its length"), false),
@@ -94,6 +106,7 @@ impl StoredLedger {
             unknown_end_cause,
             is_backup,
             is_usable_backup: is_backup && is_usable,
+            is_same_boot,
             accepts_prefix,
         })
     }
@@ -139,7 +152,7 @@ impl StoredLedger {
             ));
         }
         if let Some(corruption) = &torn_writes.suffix_corruption {
-            if !torn_writes.is_suffix_explained && !accepts_torn_writes {
+            if (self.is_same_boot || !torn_writes.is_suffix_explained) && !accepts_torn_writes {
                 return Err(corruption.clone().into());
             }
             findings.push(format!(

@@ -19,7 +19,7 @@ use kiravale_types::{
 use parking_lot::Mutex;
 
 use crate::NodeConfig;
-use crate::storage::directory_guard::DirectoryGuard;
+use crate::storage::directory_guard::{DirectoryGuard, compute_mount_id};
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_check::{OWNER_FILE, check_retired_key};
 use crate::storage::key_replacement::move_next_key;
@@ -289,13 +289,7 @@ impl DataDirectory {
     /// Returns a value that is equal for all paths to this directory, and differs for a copy or on
     /// another machine.
     pub(crate) fn compute_id(&self) -> io::Result<u64> {
-        // Without a boot id, the device and the inode still tell most directories apart.
-        let boot_id = crate::common::clock::read_boot_id().unwrap_or_default();
-        let metadata = self.path.metadata()?;
-        // A block-level copy has the same inode numbers on another device.
-        let identity = (boot_id, metadata.dev(), metadata.ino());
-        let digest = kiravale_types::Digest::hash_value("kiravale/directory-id/v2", &identity);
-        Ok(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+        compute_mount_id(&self.path)
     }
 
     /// Extends the lock to the subdirectories that were created or replaced since it was taken.
@@ -363,12 +357,17 @@ impl DataDirectory {
         // The storage secret is about to depend on the next key. `move_next_key` reports a lasting failure.
         _ = Disk::default().sync_foreign_file(&self.path.join(Self::NEXT_KEY_FILE));
         let keys = WrappingKeys { current: &next_key, retired: Some(&key) };
-        // An editor can provide a key that no set has had, so its secret is neither trusted nor kept.
+        // An editor can provide a key that no set has had, so its secret is neither trusted nor kept,
+        // unless the next key has stored that. Release 0.4.0 did so, and then voted with it.
         let is_approved = self.rotated_key.lock().is_some()
             || newest_set.find_member(&key.get_public_key()).is_some();
+        let stored_secrets = match is_approved {
+            true => Vec::new(),
+            false => self.secret_file.unwrap_secrets(committee, &next_key)?,
+        };
         let storage =
             self.secret_file.load_secret(committee, keys, &mut |secret, next_secret| {
-                if is_approved {
+                if is_approved || stored_secrets.contains(secret) {
                     return replace_key(secret, next_secret);
                 }
                 let convert_log = || replace_empty_log_key(&self.path, secret, next_secret);

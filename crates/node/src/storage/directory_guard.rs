@@ -15,19 +15,22 @@ use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use kiravale_ledger::{
-    DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory, SEGMENT_DIRECTORY,
+    DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory, SEGMENT_DIRECTORY, VoteLog,
     VoteTracker, read_from_device,
 };
+use kiravale_types::Digest;
 use kiravale_types::encoding::format_json;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
 use super::hint_files::HintFiles;
+use super::last_vote_log::is_directory_of_last_vote;
 use super::log_lock::VoteLogLock;
+use crate::common::clock::read_boot_id;
 
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
-/// cause a wait, or the recovery that a restart would perform.
+/// cause a wait or the recovery that a restart would perform, or cause or hide a report.
 pub(crate) const HISTORY_FILE: &str = "directory-history.json";
 const MAX_HISTORY_LENGTH: usize = 256;
 const MAX_HISTORY_BYTES: u64 = 1 << 20;
@@ -67,6 +70,19 @@ struct FirstUse {
     id: DirectoryId,
     /// The result of [`find_last_write`] before that use.
     last_write: Option<SystemTime>,
+    /// The result of [`compute_mount_id`] at the last recovery, if that has used the directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_mount_id: Option<u64>,
+}
+
+/// What [`HISTORY_FILE`] states about the present `ledger/` of a data directory.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LedgerUse {
+    /// The last recovery has used it, and no reboot has followed. So no power loss has dropped a write.
+    SameBoot,
+    /// A later recovery has used another directory, which may have more commits.
+    Superseded,
+    Unknown,
 }
 
 impl DirectoryGuard {
@@ -93,7 +109,7 @@ impl DirectoryGuard {
         self.bind_directories(disk)?;
         let files = open_files()?;
         // The recovery has created the missing ones.
-        self.bind_directories(disk)?;
+        self.bind_and_record(disk, true)?;
         Ok(files)
     }
 
@@ -107,6 +123,14 @@ impl DirectoryGuard {
             tracing::warn!(?paths, "recovering from directories that were missing at the start");
             if log_path.is_dir() {
                 let disk = Disk::default().pin_directories(&[&log_path])?;
+                // The substitute's log is still readable, so the validator need not lose its votes.
+                if let Some(substitute) = replaced.iter().find(|it| it.pin.get_path() == log_path)
+                    && is_directory_of_last_vote(&self.data_path, substitute.first_use.id)?
+                    && !substitute.pin.is_deleted()
+                {
+                    tracing::warn!(path = ?log_path, "copying the later vote log of the substitute");
+                    VoteLog::copy_later_log(disk.clone(), &substitute.pin, &log_path)?;
+                }
                 self.vote_tracker.discard_outdated_log(disk, &log_path)?;
             }
         } else if let Some(absent) = replaced.iter().find(|it| !it.pin.is_deleted()) {
@@ -149,6 +173,11 @@ impl DirectoryGuard {
 
     /// Also binds `disk` to the state directories that were created since the last call.
     pub fn bind_directories(&self, disk: &Disk) -> io::Result<()> {
+        self.bind_and_record(disk, false)
+    }
+
+    /// With `is_recovered`, the history also marks the bound directories as the last ones in use.
+    fn bind_and_record(&self, disk: &Disk, is_recovered: bool) -> io::Result<()> {
         let mut directories = self.directories.lock();
         let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
         let history_path = self.data_path.join(HISTORY_FILE);
@@ -167,7 +196,7 @@ impl DirectoryGuard {
                 if index == history.len() {
                     let last_write =
                         find_last_write(&path, kind)?.filter(|&it| it < self.started_at);
-                    history.push(FirstUse { id, last_write });
+                    history.push(FirstUse { id, last_write, last_mount_id: None });
                 }
                 let earlier_ids = history[..index].iter().map(|it| it.id).collect();
                 directories.push(StateDirectory {
@@ -179,6 +208,10 @@ impl DirectoryGuard {
             }
         }
         disk.bind_directories(directories.iter().map(|it| it.pin.clone()).collect());
+        for entry in history.iter_mut().filter(|_| is_recovered) {
+            let directory = directories.iter().find(|it| it.first_use.id == entry.id);
+            entry.last_mount_id = directory.and_then(|it| compute_mount_id(it.pin.get_path()).ok());
+        }
         let excess_count = history.len().saturating_sub(MAX_HISTORY_LENGTH);
         history.drain(..excess_count);
         *self.history.lock() = (history, false);
@@ -198,6 +231,33 @@ impl DirectoryGuard {
         }
         Ok(std::mem::replace(is_stored, true) && has_changed)
     }
+}
+
+/// Compares the ledger directory `ledger_path` with the history of the data directory `data_path`.
+pub(crate) fn find_ledger_use(data_path: &Path, ledger_path: &Path) -> LedgerUse {
+    let history = read_history(&data_path.join(HISTORY_FILE)).unwrap_or_default();
+    let id = read_directory_id(ledger_path).ok();
+    let Some(entry) = history.iter().find(|it| Some(it.id) == id) else {
+        return LedgerUse::Unknown;
+    };
+    match entry.last_mount_id {
+        None if history.iter().any(|it| it.last_mount_id.is_some()) => LedgerUse::Superseded,
+        Some(id) if read_boot_id().is_ok() && compute_mount_id(ledger_path).ok() == Some(id) => {
+            LedgerUse::SameBoot
+        }
+        _ => LedgerUse::Unknown,
+    }
+}
+
+/// Returns a value that is equal for all paths to the directory `path`, and differs for a copy, after a
+/// reboot and on another machine.
+pub(crate) fn compute_mount_id(path: &Path) -> io::Result<u64> {
+    // Without a boot id, the device and the inode still tell most directories apart.
+    let (boot_id, metadata) = (read_boot_id().unwrap_or_default(), path.metadata()?);
+    // A block-level copy has the same inode numbers on another device.
+    let identity = (boot_id, metadata.dev(), metadata.ino());
+    let digest = Digest::hash_value("kiravale/directory-id/v2", &identity);
+    Ok(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
 }
 
 fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {

@@ -10,6 +10,7 @@ use kiravale_ledger::{
 use kiravale_types::{Committee, PublicKey, SecretKey};
 
 use crate::DataDirectory;
+use crate::storage::key_replacement::load_key_succession;
 use crate::storage::log_recovery::{has_log_file, is_log_upgraded, read_state_records};
 use crate::storage::storage_secret::{SECRET_FILE, WrappingKeys};
 use crate::storage::volumes::parse_regular_file;
@@ -31,7 +32,7 @@ pub(super) fn check_directory_key(
     let public_key = keys.current.get_public_key();
     ensure!(
         !has_secret_file && accepts_derived_secret(data_path, committee, keys)
-            || is_directory_owner(data_path, committee, public_key),
+            || is_directory_owner(data_path, committee, keys.current),
         "the files in {data_path:?} belong to another key than {public_key}, or to another {}; \
          provide their key as {}, and a new key only as {}; if their key is lost or {SECRET_FILE} \
          is damaged, move {SECRET_FILE}, {OWNER_FILE} and {}/ away, and the validator rejoins; \
@@ -60,6 +61,9 @@ pub(crate) fn check_retired_key(
         let ledger_path = data_path.join(DataDirectory::LEDGER_DIRECTORY);
         read_owner(data_path) == Some(retired_key)
             || is_ledger_of_key(&ledger_path, &secret).unwrap_or(false)
+            // An earlier rotation has replaced it, and could not overwrite its file.
+            || load_key_succession(data_path).find_latest_key(committee.get_ledger_id(), retired_key)
+                != retired_key
     };
     ensure!(
         find_name(retired_key).map_or_else(is_directory_key, |it| find_name(next_key) == Some(it)),
@@ -73,7 +77,7 @@ pub(crate) fn check_retired_key(
 }
 
 /// Returns `false` only if the ledger belongs to none of `keys`, and an intact vote log, or else the
-/// ledger, belongs to another key. Recovery reports the files that are unreadable.
+/// ledger or [`OWNER_FILE`], belongs to another key. Recovery reports the files that are unreadable.
 fn accepts_derived_secret(data_path: &Path, committee: &Committee, keys: WrappingKeys) -> bool {
     let own_keys = Vec::from_iter([keys.current].into_iter().chain(keys.retired));
     let mut secrets = own_keys.iter().map(|key| StorageKey::new(key, committee.get_ledger_id()));
@@ -87,9 +91,11 @@ fn accepts_derived_secret(data_path: &Path, committee: &Committee, keys: Wrappin
         let find_member_id = |key| Some(committee.find_member(&key)?.id);
         let public_key = keys.current.get_public_key();
         let owner_id = read_owner(data_path).and_then(find_member_id);
+        if owner_id.zip(find_member_id(public_key)).is_some_and(|(owner_id, id)| owner_id != id) {
+            return false;
+        }
         // A validator that has lost its log and its secret must be able to rejoin.
         return committee.find_validator(&public_key).is_some()
-            && owner_id.is_none_or(|id| find_member_id(public_key) == Some(id))
             || !secrets.all(|it| is_ledger_of_other_key(&ledger_path, &it).unwrap_or(false));
     }
     let is_foreign = |secret| VoteLog::has_other_key(Disk::default(), &log_path, &secret);
@@ -102,15 +108,20 @@ fn accepts_derived_secret(data_path: &Path, committee: &Committee, keys: Wrappin
             .is_none_or(|signer| own_keys.iter().any(|key| key.get_public_key() == signer))
 }
 
-fn is_directory_owner(data_path: &Path, committee: &Committee, public_key: PublicKey) -> bool {
+fn is_directory_owner(data_path: &Path, committee: &Committee, key: &SecretKey) -> bool {
+    let public_key = key.get_public_key();
     // A replica or a candidate signs no vote log. With another genesis file it would look the same.
     if committee.find_member(&public_key).is_none() {
         let ledger_path = data_path.join(DataDirectory::LEDGER_DIRECTORY);
         return read_owner(data_path) == Some(public_key)
             && read_ledger_id(&ledger_path).is_ok_and(|id| id == Some(*committee.get_ledger_id()));
     }
+    // A new key has signed nothing in the log until it votes.
+    let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    let secret = StorageKey::new(key, committee.get_ledger_id());
     committee.find_validator(&public_key).is_some()
-        && find_log_signer(data_path, committee) == Some(public_key)
+        && (find_log_signer(data_path, committee) == Some(public_key)
+            || VoteLog::has_key(Disk::default(), &log_path, &secret).unwrap_or(false))
 }
 
 /// Returns the key that [`OWNER_FILE`] names in a data directory or a backup.

@@ -24,7 +24,7 @@ struct LastVoteLog {
     /// A copy of the data directory has other directories, of which the file states nothing.
     data_directory: DirectoryId,
     log_directory: DirectoryId,
-    /// Whether a start since that vote has found another directory, with no log.
+    /// Whether a start since that vote has found a new directory, with no log.
     was_missing: bool,
 }
 
@@ -32,6 +32,11 @@ struct LastVoteLog {
 pub(crate) fn is_last_vote_elsewhere(data_path: &Path) -> io::Result<bool> {
     let Some(last) = read_file(data_path)? else { return Ok(false) };
     Ok(last.log_directory != read_log_directory_id(data_path)?)
+}
+
+/// Returns whether the validator's last vote is known to be in the directory with `id`.
+pub(super) fn is_directory_of_last_vote(data_path: &Path, id: DirectoryId) -> io::Result<bool> {
+    Ok(read_file(data_path)?.is_some_and(|last| last.log_directory == id))
 }
 
 /// Records that the log in `vote-log/` has a durable vote, which every other log lacks. If it has replaced
@@ -54,6 +59,29 @@ pub(crate) fn record_vote(
     files.store_file(disk, LAST_VOTE_LOG_FILE, format_json(&current))
 }
 
+/// Records that `vote-log/` holds no log. That is a finding at once only in the directory of the last vote,
+/// because that directory may yet return.
+pub(crate) fn record_missing_log(
+    disk: &Disk,
+    files: &HintFiles,
+    damage_log: &DamageLog,
+) -> io::Result<()> {
+    let data_path = files.get_data_path();
+    let Some(last) = read_file(data_path)? else { return Ok(()) };
+    let log_directory @ (_, created_at) = read_log_directory_id(data_path)?;
+    if last.log_directory != log_directory {
+        // A directory from before that vote is the mount point of its volume.
+        let recorded_at = data_path.join(LAST_VOTE_LOG_FILE).symlink_metadata()?.modified()?;
+        if created_at.is_some_and(|time| time < recorded_at) {
+            return Ok(());
+        }
+        let text = format_json(&LastVoteLog { was_missing: true, ..last });
+        return files.store_file(disk, LAST_VOTE_LOG_FILE, text);
+    }
+    damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
+    files.store_file(disk, LAST_VOTE_LOG_FILE, String::new())
+}
+
 fn read_file(data_path: &Path) -> io::Result<Option<LastVoteLog>> {
     let bytes = match read_from_device(&data_path.join(LAST_VOTE_LOG_FILE), 0..MAX_FILE_BYTES) {
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
@@ -66,4 +94,51 @@ fn read_file(data_path: &Path) -> io::Result<Option<LastVoteLog>> {
 
 fn read_log_directory_id(data_path: &Path) -> io::Result<DirectoryId> {
     read_directory_id(&data_path.join(DataDirectory::VOTE_LOG_DIRECTORY))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::{Duration, SystemTime};
+
+    use super::*;
+
+    #[derive(Debug, Clone, Copy, PartialEq)]
+    enum Absence {
+        DeletedFiles,
+        DeletedDirectory,
+        ReturningDirectory,
+        UnmountedVolume,
+    }
+
+    #[test]
+    fn missing_log_is_a_finding_unless_it_returns_or_is_only_unmounted() {
+        use Absence::*;
+        for absence in [DeletedFiles, DeletedDirectory, ReturningDirectory, UnmountedVolume] {
+            let root = tempfile::tempdir().unwrap();
+            let (disk, files, log) =
+                (Disk::default(), HintFiles::new(root.path()), DamageLog::default());
+            let [path, hidden_path] = ["vote-log", "hidden"].map(|name| root.path().join(name));
+            fs::create_dir(&path).unwrap();
+            record_vote(&disk, &files, &log).unwrap();
+            let file = fs::File::open(root.path().join(LAST_VOTE_LOG_FILE)).unwrap();
+            let voted_at = match absence {
+                UnmountedVolume => SystemTime::now() + Duration::from_secs(3600),
+                _ => SystemTime::UNIX_EPOCH,
+            };
+            file.set_modified(voted_at).unwrap();
+            if absence != DeletedFiles {
+                fs::rename(&path, &hidden_path).unwrap();
+                fs::create_dir(&path).unwrap();
+            }
+            record_missing_log(&disk, &files, &log).unwrap();
+            assert_eq!(log.get_finding_count(), u64::from(absence == DeletedFiles));
+            if absence == ReturningDirectory {
+                fs::rename(&hidden_path, &path).unwrap();
+            }
+            record_vote(&disk, &files, &log).unwrap();
+            let is_lost = matches!(absence, DeletedFiles | DeletedDirectory);
+            assert_eq!(log.get_finding_count(), u64::from(is_lost), "{absence:?}");
+        }
+    }
 }

@@ -113,6 +113,16 @@ impl SecretFile {
         Ok([secret].into_iter().chain(replaced_secrets).collect())
     }
 
+    /// Returns the secrets that the holder of `key` has stored in the file.
+    pub(crate) fn unwrap_secrets(
+        &self,
+        committee: &Committee,
+        key: &SecretKey,
+    ) -> Result<Vec<StorageKey>> {
+        let wrapping_key = StorageKey::new(key, committee.get_ledger_id());
+        Ok(wrapping_key.unwrap_keys(&self.read_content()?).unwrap_or_default())
+    }
+
     /// Returns the result of [`Self::load_secret`], which must have succeeded.
     pub(crate) fn get_secret(&self) -> StorageKey {
         self.loaded.lock().as_ref().expect("the keys are loaded first").secret.clone()
@@ -139,17 +149,22 @@ impl SecretFile {
         disk.replace_file(&path, &loaded.content).map(|()| true)
     }
 
-    fn read_file(&self, committee: &Committee, keys: WrappingKeys) -> Result<LoadedSecret> {
+    /// Returns no bytes if the file is absent.
+    fn read_content(&self) -> Result<Vec<u8>> {
         let (path, mut content) = (self.get_path(), Vec::new());
         // Taking an outage for a loss would also lose the vote log.
         let file = open_regular_file(&path, File::options().read(true));
         match file.and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut content)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 let advice = "if that lasts, move it away, and the validator rejoins";
-                return Err(error).context(format!("cannot read {path:?}; {advice}"));
+                Err(error).context(format!("cannot read {path:?}; {advice}"))
             }
-            _ => {}
+            _ => Ok(content),
         }
+    }
+
+    fn read_file(&self, committee: &Committee, keys: WrappingKeys) -> Result<LoadedSecret> {
+        let mut content = self.read_content()?;
         let derive_key = |key| StorageKey::new(key, committee.get_ledger_id());
         let (own_key, retired_key) = (derive_key(keys.current), keys.retired.map(derive_key));
         let own_secrets = own_key.unwrap_keys(&content);

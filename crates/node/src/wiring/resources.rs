@@ -23,6 +23,7 @@ use crate::DataDirectory;
 use crate::common::membership::create_client;
 use crate::peers::discovery::SetDiscovery;
 use crate::storage::data_directory::OwnKeys;
+use crate::storage::directory_guard::{LedgerUse, find_ledger_use};
 use crate::storage::key_check::check_retired_key;
 use crate::storage::log_recovery::{has_earlier_start, recover_log, track_votes, upgrade_log};
 
@@ -73,12 +74,15 @@ pub(super) fn open_ledger(
     let path = directory.path.join(DataDirectory::LEDGER_DIRECTORY);
     let mut committee = try_load_committee(&path, directory.load_log_committee())
         .with_context(|| format!("cannot read the validator-set changes in {}", path.display()))?;
+    let ledger_use = find_ledger_use(&directory.path, &path);
     let open = |mut committee: Arc<Committee>| loop {
         let keys = directory.load_keys(&committee).map_err(io::Error::other)?;
         let options = LedgerOptions {
             key: keys.storage.clone(),
             disk: disk.clone(),
             damage_log: monitor.damage_reporter.log.clone(),
+            is_superseded: ledger_use == LedgerUse::Superseded,
+            is_same_boot: ledger_use == LedgerUse::SameBoot,
             opening_gate: environment.opening_gate.clone(),
             ..LedgerOptions::default()
         };

@@ -34,9 +34,11 @@ use crate::driver::core_thread::{CoreThread, Dispatcher};
 use crate::membership::Follower;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
-use crate::storage::last_vote_log::{is_last_vote_elsewhere, record_vote};
+use crate::storage::last_vote_log::{
+    LAST_VOTE_LOG_FILE, is_last_vote_elsewhere, record_missing_log, record_vote,
+};
 use crate::storage::ledger_thread::LedgerCommand;
-use crate::storage::log_recovery::{is_current_log, replace_log_key};
+use crate::storage::log_recovery::{has_log_file, is_current_log, replace_log_key};
 use crate::storage::log_thread::run_log_thread;
 use crate::storage::state_replacement::remove_staged_files;
 use crate::storage::storage_secret::KeyReplacer;
@@ -253,6 +255,14 @@ fn recover_core(
     };
     if log.was_damaged() {
         monitor.damage_reporter.log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
+    } else if records.is_none() && !has_log_file(&directory.path) {
+        record_missing_log(disk, &directory.guard.hint_files, &monitor.damage_reporter.log)
+            .with_context(|| format!("cannot update {LAST_VOTE_LOG_FILE}"))?;
+    } else if is_last_vote_elsewhere(&directory.path).unwrap_or(false) {
+        tracing::warn!(
+            "the last vote was stored in another directory than vote-log/ is now; unless that was \
+             copied here, see \"A missing directory\" in docs/runbooks.md"
+        );
     }
     let config = Config {
         committee: committee.clone(),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::SystemTime;
 
 use kiravale_consensus::{Record, StateRecord, decode_log};
@@ -54,7 +56,7 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
     for path in fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {
             files.extend(read_files(&path));
-        } else {
+        } else if path.is_file() {
             let modified_at = path.metadata().unwrap().modified().unwrap();
             files.insert(path.clone(), (modified_at, fs::read(path).unwrap()));
         }
@@ -81,8 +83,7 @@ fn run_cases(cluster: &mut Cluster, cases: Vec<RefusalCase>) {
         let has_file = fs::rename(&path, &saved_path).is_ok();
         if let Some(content) = content {
             fs::write(&path, content).unwrap();
-            fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o600))
-                .unwrap();
+            fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
         }
         assert_start_changes_no_file(cluster, &name, expected_text);
         let result = if has_file { fs::rename(&saved_path, &path) } else { fs::remove_file(&path) };
@@ -130,14 +131,19 @@ fn start_with_a_wrong_key_or_genesis_changes_no_file() {
     assert_subject_votes_with_its_log(cluster);
 }
 
-/// Returns the file `name` with version 99 in byte 7, and with the checksum of the first `length` bytes.
-fn build_version_case(cluster: &Cluster, name: &str, length: Option<usize>) -> RefusalCase {
+/// Returns the file `name` with 99 at `offset`, and with the checksum of the first `length` bytes.
+fn build_version_case(
+    cluster: &Cluster,
+    name: &str,
+    offset: usize,
+    length: Option<usize>,
+) -> RefusalCase {
     let mut content = fs::read(cluster.get_path(SUBJECT).join(name)).unwrap();
     let length = length.unwrap_or(content.len() - 4);
-    content[7] = 99;
+    content[offset] = 99;
     let checksum = crc32fast::hash(&content[..length]);
     content[length..][..4].copy_from_slice(&checksum.to_le_bytes());
-    build_case(name, content, "version 99")
+    build_case(name, content, if offset == 7 { "version 99" } else { "protocol 99" })
 }
 
 #[test]
@@ -151,8 +157,9 @@ fn start_that_is_refused_for_any_other_reason_changes_no_file() {
         build_case(DataDirectory::CONFIG_FILE, "is_replica = true", "is_replica"),
         build_case(DataDirectory::GENESIS_FILE, "{", DataDirectory::GENESIS_FILE),
         build_case(DataDirectory::KEY_FILE, "no key", DataDirectory::KEY_FILE),
-        build_version_case(&cluster, "ledger/format", None),
-        build_version_case(&cluster, "vote-log/000000000001.log", Some(40)),
+        build_version_case(&cluster, "ledger/format", 7, None),
+        build_version_case(&cluster, "ledger/format", 48, None),
+        build_version_case(&cluster, "vote-log/000000000001.log", 7, Some(40)),
     ];
     for name in ["version", "config.toml", "genesis.json", "validator.key"] {
         cases.push(RefusalCase { name: name.to_owned(), content: None, expected_text: name });
@@ -167,8 +174,22 @@ fn start_that_is_refused_for_any_other_reason_changes_no_file() {
     let directory = DataDirectory::open(&path).unwrap();
     assert_start_changes_no_file(&mut cluster, "lock", "locked by another process");
     drop(directory);
+    let key_path = path.join(DataDirectory::KEY_FILE);
+    fs::set_permissions(&key_path, PermissionsExt::from_mode(0o644)).unwrap();
+    assert_start_changes_no_file(&mut cluster, "exposed key", DataDirectory::KEY_FILE);
+    fs::set_permissions(&key_path, PermissionsExt::from_mode(0o600)).unwrap();
+    let fifo_path = path.join(DataDirectory::NEXT_KEY_FILE);
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    assert_start_changes_no_file(&mut cluster, "FIFO", "is a FIFO");
+    fs::remove_file(fifo_path).unwrap();
+    let staged_path = path.join("ledger/segments/restoring-segments");
+    fs::create_dir(&staged_path).unwrap();
+    run_cases(&mut cluster, vec![build_case("restore-moving", "x", "the restore is incomplete")]);
+    fs::remove_dir(staged_path).unwrap();
+    fs::write(path.join("damage.json"), r#"{"version": 1, "last": null, "unrecorded": null}"#)
+        .unwrap();
     #[cfg(feature = "fault-injection")]
-    for name in ["storage-secret", "ledger/format", "ledger/certificates"] {
+    for name in ["storage-secret", "damage.json", "ledger/format", "ledger/certificates"] {
         use kiravale_ledger::{FileFault, FileOperation};
         let (path, operation) = (path.join(name), FileOperation::Open);
         let _fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
@@ -198,6 +219,10 @@ fn start_with_a_wrong_key_and_no_vote_log_changes_no_file() {
     let keys = [&SecretKey::generate(), &cluster.consortium.validator_keys[0]];
     let cases = Vec::from(keys.map(build_key_case));
     run_cases(&mut cluster, cases);
+    let ledger_path = cluster.get_path(SUBJECT).join(DataDirectory::LEDGER_DIRECTORY);
+    fs::remove_dir_all(ledger_path).unwrap();
+    let case = build_key_case(&cluster.consortium.validator_keys[0]);
+    run_cases(&mut cluster, vec![case]);
     fs::rename(saved_path, log_path).unwrap();
     assert_subject_votes_with_its_log(cluster);
 }

@@ -78,5 +78,10 @@ pub fn read_manifest(
     let segment_bytes = segment_bytes.unwrap_or(LedgerOptions::SEGMENT_BYTES);
     let statement =
         Statement { durable_bytes, head, tails, ..Statement::new(committee, segment_bytes) };
-    Ok(Manifest { statement: Some(statement), is_authentic: key.is_some(), slots })
+    Ok(Manifest {
+        statement: Some(statement),
+        is_authentic: key.is_some(),
+        slots,
+        has_corrupt_slot: false,
+    })
 }

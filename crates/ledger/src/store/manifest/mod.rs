@@ -39,6 +39,8 @@ pub struct Manifest {
     pub is_authentic: bool,
     /// The content of each head slot whose checksum is valid.
     pub slots: Vec<Bytes>,
+    /// Whether another slot has content that neither a kill nor a failed write explains.
+    pub has_corrupt_slot: bool,
 }
 
 /// What the last sync has made durable.
@@ -78,7 +80,7 @@ impl Manifest {
             return earlier_formats::read_manifest(directory, committee, key);
         }
         // A sync moves a head from its slot to the statement, so the slots are read first.
-        let slots = read_slots(directory)?;
+        let (slots, has_corrupt_slot) = read_slots(directory)?;
         let path = directory.join(MANIFEST_FILE);
         let bytes = read_from_device(&path, STATEMENT_OFFSET..MAX_FILE_BYTES)?;
         let record = verify_checksum(&bytes, 0).unwrap_or_default();
@@ -87,12 +89,12 @@ impl Manifest {
         let is_authentic = statement.is_some()
             && key
                 .is_some_and(|key| key.derive_key(KEY_DOMAIN, &()).verify_mac(record, 0).is_some());
-        Ok(Self { statement, is_authentic, slots })
+        Ok(Self { statement, is_authentic, slots, has_corrupt_slot })
     }
 
     /// Reads only the head slots, through the page cache.
     pub fn read_head_slots(directory: &Path) -> io::Result<Self> {
-        Ok(Self { slots: read_slots(directory)?, ..Self::default() })
+        Ok(Self { slots: read_slots(directory)?.0, ..Self::default() })
     }
 
     /// Durably replaces the file of a ledger that has no writer.
@@ -204,16 +206,27 @@ fn write_slot(file: &DiskFile, index: usize, record: &[u8]) -> io::Result<()> {
     file.write_at(record, (index * SLOT_BYTES) as u64)
 }
 
-fn read_slots(directory: &Path) -> io::Result<Vec<Bytes>> {
+/// Returns [`Manifest::slots`] and [`Manifest::has_corrupt_slot`].
+fn read_slots(directory: &Path) -> io::Result<(Vec<Bytes>, bool)> {
     let file = ignore_damage(Disk::default().open_read_only(&directory.join(MANIFEST_FILE)))?;
-    let Some(file) = file else { return Ok(Vec::new()) };
-    let mut slots = Vec::new();
+    let Some(file) = file else { return Ok(Default::default()) };
+    let (mut slots, mut has_corrupt_slot) = (Vec::new(), false);
     for index in 0..SLOT_COUNT {
         let mut bytes = vec![0; SLOT_BYTES];
         ignore_damage(file.read_at(&mut bytes, (index * SLOT_BYTES) as u64))?;
-        slots.extend(decode_slot(index, &bytes));
+        let slot = decode_slot(index, &bytes);
+        has_corrupt_slot |= slot.is_none() && !may_be_partial_write(&bytes);
+        slots.extend(slot);
     }
-    Ok(slots)
+    Ok((slots, has_corrupt_slot))
+}
+
+/// A process writes each page of the cache whole or not at all, so only a longer record can be partial.
+fn may_be_partial_write(slot: &[u8]) -> bool {
+    let length = slot.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes)) as usize;
+    let record_bytes = size_of::<u32>() + length + CHECKSUM_BYTES;
+    slot[..BLOCK_BYTES].iter().all(|&byte| byte == 0)
+        || (BLOCK_BYTES + 1..=SLOT_BYTES).contains(&record_bytes)
 }
 
 fn decode_slot(index: usize, bytes: &[u8]) -> Option<Bytes> {

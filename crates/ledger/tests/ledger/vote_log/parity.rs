@@ -129,6 +129,53 @@ fn synced_record_is_not_dropped_silently_after_a_power_loss_and_any_bad_sectors(
     }
 }
 
+/// Returns whether the record of group number `group_count` is dropped unnoticed once its sectors, their slot
+/// and the mark hold only `byte`.
+fn is_dropped_with_its_slot_and_mark(group_count: usize, byte: u8) -> bool {
+    let (disk, mut log) = create_log(0);
+    let mut start = 0;
+    for _ in 0..group_count {
+        start = log.get_file_bytes() as usize;
+        log.append([Bytes::from(vec![7; 9000])]).and_then(|()| log.sync()).unwrap();
+    }
+    let mut bytes = disk.read_file(&get_path(1)).unwrap().to_vec();
+    bytes[start..].fill(byte);
+    bytes[PARITY_AREA.start + group_count % 2 * 2 * SECTOR_BYTES..][..2 * SECTOR_BYTES].fill(byte);
+    disk.write_file(&get_path(1), &bytes);
+    disk.write_file(&Path::new(DIRECTORY).join("sync-mark"), &[byte; 20]);
+    !is_lost(&disk)
+}
+
+#[test]
+fn synced_record_is_not_dropped_silently_with_its_slot_and_the_mark() {
+    for (group_count, byte) in itertools::iproduct!(1..6, [0xa5, 0]) {
+        let is_slot_unused_before = group_count <= 2 && byte == 0;
+        assert!(
+            is_slot_unused_before || !is_dropped_with_its_slot_and_mark(group_count, byte),
+            "group {group_count}, filled with {byte}"
+        );
+    }
+}
+
+/// The files equal those of a power loss that tears the mark of the previous fsync.
+#[test]
+#[should_panic(expected = "the record is dropped")]
+fn first_groups_of_a_file_are_not_dropped_silently_if_their_slot_reverts_to_zeros() {
+    assert!(!is_dropped_with_its_slot_and_mark(2, 0), "the record is dropped");
+}
+
+#[test]
+fn log_with_a_torn_mark_survives_a_power_loss_at_every_operation_of_its_recovery() {
+    for (operation_count, seed) in itertools::iproduct!(0..16, 0..16) {
+        let (disk, _log) = create_log(3);
+        disk.write_file(&Path::new(DIRECTORY).join("sync-mark"), &[0xa5; 20]);
+        disk.set_operation_limit(Some(operation_count));
+        _ = VoteLog::open(disk.clone(), Path::new(DIRECTORY), KEY);
+        disk.lose_power(seed);
+        assert_eq!(open_log(&disk).1, build_recovery(0..3), "{operation_count}, seed {seed}");
+    }
+}
+
 #[test]
 fn sync_of_a_short_record_writes_two_sectors() {
     let LastSync { before, after, .. } = LastSync::new(vec![7; 3000], false);

@@ -15,7 +15,7 @@ use std::{fs, io};
 
 use futures::future::join_all;
 use kiravale_client::Client;
-use kiravale_ledger::{Disk, MAC_BYTES, StorageKey, is_irregular_file};
+use kiravale_ledger::{Disk, MAC_BYTES, StorageKey, is_irregular_file, read_from_device};
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
@@ -34,6 +34,7 @@ pub(crate) const STEP_ADVICE: &str = "correct the system clock, or see \"A wrong
 
 const FILE_NAME: &str = "clock.json";
 const FILE_VERSION: u8 = 1;
+const MAX_FILE_BYTES: u64 = 4096;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -204,6 +205,14 @@ pub(crate) fn store_held_step(data_directory: &Path, key: &StorageKey, step: Dur
     let (time, boot_ms) = (Timestamp::read_system_clock(), read_boot_clock_ms());
     let filter = StepFilter::new(time.0 as i64 - step.as_millis() as i64 - boot_ms, boot_ms);
     store_filter(&Disk::default(), &data_directory.join(FILE_NAME), filter, key).unwrap();
+}
+
+/// Returns whether the file in `data_directory`, of any release, claims to be from this boot.
+pub(crate) fn has_clock_of_this_boot(data_directory: &Path) -> bool {
+    let bytes = read_from_device(&data_directory.join(FILE_NAME), 0..MAX_FILE_BYTES);
+    let file: serde_json::Value =
+        serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default();
+    read_boot_id().is_ok_and(|id| file["boot_id"].as_str().map(str::trim) == Some(id.trim()))
 }
 
 pub(crate) fn read_boot_id() -> io::Result<String> {

@@ -435,3 +435,39 @@ fn key_that_no_set_has_had_authenticates_only_an_empty_log() {
         }
     }
 }
+
+#[test]
+fn secret_file_from_before_the_rotation_refuses_no_start_and_loses_no_log() {
+    let test = PendingRotation::new(true);
+    let secret = test.load_secret().unwrap();
+    let content = test.first_secret.wrap_keys([&test.first_secret]);
+    fs::write(test.directory.path().join(SECRET_FILE), content).unwrap();
+    assert_eq!(test.load_secret().unwrap(), secret);
+    assert!(test.has_record_under(&secret));
+}
+
+#[test]
+fn log_that_release_0_4_0_has_kept_under_an_unmoved_key_of_no_set_is_intact_at_each_start() {
+    let (test, key) = (PendingRotation::new(false), SecretKey::generate());
+    let (path, TestConsortium { committee, .. }) = (test.directory.path(), &test.consortium);
+    let secret = StorageKey::new(&key, committee.get_ledger_id());
+    replace_log_key(path, committee, &test.first_secret, &secret, &Default::default()).unwrap();
+    let open_ledger = |key| {
+        let options = LedgerOptions { key, ..Default::default() };
+        Ledger::open(&path.join("ledger"), committee.clone(), options).unwrap();
+    };
+    open_ledger(secret.clone());
+    fs::write(path.join(SECRET_FILE), test.derive_next_secret().wrap_keys([&secret])).unwrap();
+    for _ in 0..2 {
+        // Both key files are as before, because the first is a read-only mount.
+        for name in [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE, "owner-public-key"] {
+            _ = fs::remove_file(path.join(name));
+        }
+        write_key_file(&path.join(DataDirectory::KEY_FILE), &key).unwrap();
+        let next_key = &test.consortium.validator_keys[0];
+        write_key_file(&path.join(DataDirectory::NEXT_KEY_FILE), next_key).unwrap();
+        assert_eq!(test.load_secret().unwrap(), test.derive_next_secret());
+        assert!(test.has_record_under(&test.derive_next_secret()));
+        open_ledger(test.derive_next_secret());
+    }
+}
