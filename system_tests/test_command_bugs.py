@@ -95,6 +95,10 @@ def test_an_encryption_key_is_registered_from_its_public_file(devnet: Devnet) ->
         "openssl pkey -pubin -in key.pub -outform DER | tail -c 32 | xxd -p -c 32"
     )
     assert key.strip() in devnet.run_script(f"{governance} list --json")
+    devnet.run_script(f"""
+        umask 077; openssl genpkey -algorithm X25519 -out private.pem
+        openssl pkey -in private.pem -pubout | cat private.pem - > pair.pem
+        {governance} register-encryption-key pair.pem --signed-output pair.json""")
     devnet.run_script('openssl pkey -in "$KIRAVALE_KEY" -pubout -out signing.pub')
     result = run_script(devnet, f"{governance} register-encryption-key signing.pub")
     assert "expected an X25519 public key" in result.stderr

@@ -64,6 +64,13 @@ def test_get_with_another_key_than_a_clients_prints_a_rejection(
     assert certificate["entry"]["position"] == position
 
 
+def test_get_by_position_prints_a_rejection_and_fails(devnet: Devnet) -> None:
+    position = submit_rejected_update(devnet)
+    command = ("get", f"--position={position}")
+    certificate = devnet.run_json_command(*command, expected_code=REJECTED_CODE)
+    assert certificate["entry"]["position"] == position
+
+
 def test_the_gateway_tells_a_conflict_with_a_rejection_from_one_with_a_record(
     devnet: Devnet,
 ) -> None:

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import find_free_port
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_keys import PIN, build_uri
@@ -120,20 +119,19 @@ def test_an_outcome_does_not_depend_on_the_distance_between_rows(devnet: Devnet)
     assert outcomes[0] == outcomes[1]
 
 
-@mark_open_bug("K848")
 def test_an_after_that_names_a_rejected_row_fails_only_its_row(devnet: Devnet) -> None:
     rejected = build_row("K848", stream="K848", expected_version=7)
     successors = [build_row(f"K848-{it}", after=rejected["request_id"]) for it in range(300)]
     indirect = build_row("K848-indirect", after=successors[0]["request_id"])
     rows = [rejected, *successors, indirect, build_row("K848-other")]
     process, results = submit_rows(devnet, rows, "--timeout-s=20")
-    require_promise(process.returncode == 5, process.stderr)
+    assert process.returncode == 5, process.stderr
     assert [it["position"] is None for it in results] == [True] * (len(rows) - 1) + [False]
 
 
 def test_rows_that_release_0_3_0_imported_are_not_recorded_again(devnet: Devnet) -> None:
     # That release derived the id from the kind, the trade id, the payload and a repetition count.
-    row = build_row("L1", request_id=str(derive_earlier_id("row-id", b"\3\2L1x" + bytes(8))))
+    row = build_row("L1", request_id=str(derive_id("row-id", b"\3\2L1x" + bytes(8))))
     assert submit_rows(devnet, [row])[0].returncode == 0
     del row["request_id"]
     submit_rows(devnet, [row], "--import-id=L1")
@@ -141,14 +139,14 @@ def test_rows_that_release_0_3_0_imported_are_not_recorded_again(devnet: Devnet)
     assert count == 1
 
 
-def derive_earlier_id(domain: str, content: bytes) -> UUID:
+def derive_id(domain: str, content: bytes) -> UUID:
     digest = bytearray(hashlib.sha256(f"kiravale/{domain}/v1\0".encode() + content).digest()[:16])
     digest[6], digest[8] = digest[6] & 0x0F | 0x80, digest[8] & 0x3F | 0x80
     return UUID(bytes=bytes(digest))
 
 
 def test_a_converted_copy_of_an_interrupted_earlier_import_is_refused(devnet: Devnet) -> None:
-    request_id = str(derive_earlier_id("row-id", b"\3\4L1-2a\r\nb" + bytes(8)))
+    request_id = str(derive_id("row-id", b"\3\4L1-2a\r\nb" + bytes(8)))
     recorded = build_row("L1-2", "a\r\nb", request_id=request_id)
     assert submit_rows(devnet, [recorded])[0].returncode == 0
     rows = [build_row("L1-2", it, request_id=None) for it in ["c", "a\nb"]]
@@ -224,3 +222,14 @@ def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: D
                 kiravale submit --file {path} --key '{uri}' --json | jq .new_count
         done""")
     assert output.split() == ["1", "0"]
+
+
+def test_a_row_with_the_id_of_a_rejection_is_a_conflict_behind_a_failure_too(
+    devnet: Devnet,
+) -> None:
+    rejected = [build_row("behind", stream=f"behind-{it}", expected_version=7) for it in range(2)]
+    for row in rejected:
+        assert submit_rows(devnet, [row])[0].returncode == 5
+    rows = [rejected[0], build_row("behind", request_id=rejected[1]["request_id"])]
+    process, results = submit_rows(devnet, rows)
+    assert process.returncode == 1 and "conflict_position" in results[1], results

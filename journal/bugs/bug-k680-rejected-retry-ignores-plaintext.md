@@ -11,7 +11,7 @@ recipients differed and its length did not. Nothing is recorded either way.
 names. It works on both protocols, with every signer, and after a recipient's key is replaced.
 
 **What remains.** Another content passes once in 1,024 cases. A rejection from release 0.4.0, or from a client with a lifetime below 5 minutes, is still compared by its
-length, and one in 256 of the former seems to have a tag, so that its true retry is a conflict with that rejection. Each further bit would double the delay of the expiry.
+length ([K950](bug-k950-retry-of-an-untagged-rejection.md)). Each further bit would double the delay of the expiry.
 
 **Not chosen,** all by analysis:
 
@@ -25,4 +25,4 @@ length, and one in 256 of the former seems to have a tag, so that its true retry
 **Test.** `test_another_plaintext_under_a_rejected_id_is_a_conflict` in `system_tests/test_encryption_keys.py`, which fails without the fix, and the seeded
 `a_tag_never_excludes_its_content_and_excludes_nearly_all_other`.
 
-**Cost.** An encrypted stream update expires up to 262 s later, and its plaintext is hashed once more (unmeasured).
+**Cost.** An encrypted stream update expires up to 322 s later, and its plaintext is hashed once more (unmeasured).

@@ -15,4 +15,5 @@ registrations stays, because clients of 0.4.0 would refuse an eleventh entry. A 
 [K924](bug-k924-old-copy-after-an-outage.md).
 
 **Cost.** The ledger cannot distinguish a theft from a routine replacement. After either, new confidential records for and from the member are refused until it registers
-its key again, and `replace-key` takes 11 s if it had one.
+its key again, and `replace-key` takes 11 s if it had one. A model-made test showed that this wait stopped the outboxes of other members (K949), so
+`replace-key --encryption-key` registers the key before it waits: `test_a_member_has_its_next_encryption_key_while_the_command_waits`.

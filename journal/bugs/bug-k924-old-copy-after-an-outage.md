@@ -5,7 +5,8 @@
 **Cause.** A sender cannot recall a request: a socket, a proxy or a lane holds it.
 
 **Fix.** A block rule of protocol 5 (G8). The registry keeps the ids of retired keys, and 10 s after a retirement the builder skips each payload with such a slot. The sender
-has encrypted again by then. An id that a current key has is not retired, so a member cannot block another with a colliding key. The `governance` command waits 1 s longer, for
+has encrypted again by then. An id that a current key has is not retired, so a member cannot block another with a colliding key. A member can so keep an id in use, which gains it nothing: its
+validator receives every skipped copy anyway. The `governance` command waits 1 s longer, for
 the difference between ledger time and its clock.
 
 **Not chosen.** No grace period: for 10 s after each replacement, the records of 0.4.0's clients would wait until they expire. A new refusal cause: those clients would leave the

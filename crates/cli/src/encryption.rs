@@ -50,11 +50,16 @@ pub fn read_encryption_key(path: &Path) -> Result<EncryptionKey> {
     kiravale_keys::read_key_pem(path, EncryptionKey::from_pem)
 }
 
-/// Reads a public key file, or the public half of a private one.
-pub fn read_public_encryption_key(path: &Path) -> Result<EncryptionPublicKey> {
+/// `text` is a public key in hexadecimal, or the path of a public or private key file.
+pub fn resolve_public_encryption_key(text: &str) -> Result<EncryptionPublicKey> {
+    if let Ok(key) = text.parse() {
+        return Ok(key);
+    }
+    let path = Path::new(text);
     // Only a private key must be unreadable for others. A pipe always is, and can be read only once.
     if path.is_file()
         && let Ok(Some(pem)) = read_public_pem(path)
+        && !pem.contains("PRIVATE KEY")
     {
         return EncryptionKey::parse_public_key(&pem)
             .with_context(|| format!("cannot read key file {path:?}"));

@@ -48,6 +48,15 @@ impl Client {
     ) -> Result<Vec<Option<RequestOrigin>>, Error> {
         self.get_reader().find_first_requests(request_ids, end, false).await
     }
+
+    /// Like [`Client::find_first_requests`], and also finds rejections.
+    pub async fn find_first_entries(
+        &self,
+        request_ids: &[RequestId],
+        end: Position,
+    ) -> Result<Vec<Option<RequestOrigin>>, Error> {
+        self.get_reader().find_first_requests(request_ids, end, true).await
+    }
 }
 
 impl Reader {

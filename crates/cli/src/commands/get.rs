@@ -39,12 +39,12 @@ pub(super) struct EntryArguments {
     source: SourceArguments,
 }
 
-/// A look-up by request id succeeds only if the request is recorded.
+/// It prints a rejection, and then fails.
 pub async fn get_record(Arguments { entry, record }: &Arguments) -> Result<()> {
     let output = record.open_output()?;
     let (certificate, consortium) = entry.find_certificate().await?;
     output.write_record(&certificate, &consortium)?;
-    entry.request_id.map_or(Ok(()), |_| require_record(&certificate, &consortium))
+    require_record(&certificate, &consortium)
 }
 
 impl EntryArguments {

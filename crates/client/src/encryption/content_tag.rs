@@ -4,14 +4,23 @@
 //! low bits of `expires_at` are the only field that a sender can choose in every envelope, and that
 //! readers of every release accept. So they hold the value by which a retry recognizes its content.
 
+use std::time::Duration;
+
 use kiravale_types::encrypted_payload::NameChecksum;
-use kiravale_types::{Digest, RequestId, Timestamp};
+use kiravale_types::{Digest, Entry, RequestId, Timestamp};
 
 use super::EncryptionKey;
 
-/// The marker distinguishes a tag from the arbitrary time of a request that has none.
+/// The default lifetime of release 0.4.0. A caller that has a shorter one relies on it, and gets no tag.
+pub(super) const MIN_TAGGED_LIFETIME: Duration = Duration::from_secs(300);
+/// Only an entry that is recorded this long before its expiry can have a tag. That excludes the requests of
+/// release 0.4.0 with its default lifetime, even from a clock that is 20 s ahead.
+const MIN_TAGGED_LEAD: Duration = Duration::from_secs(320);
+/// It gives a tagged request at least 40 s to commit with that lead.
+const MIN_TAG_DELAY: Duration = Duration::from_secs(60);
+/// The marker distinguishes a tag from the arbitrary time of a request with a longer lifetime.
 const MARKER_MODULUS_MS: u64 = 1 << 8;
-/// A tag delays the expiry by less than this.
+/// A tag delays the expiry by less than this and `MIN_TAG_DELAY`.
 const TAG_MODULUS_MS: u64 = 1 << 18;
 
 /// What every encryption of one record has in common.
@@ -22,20 +31,19 @@ pub(super) struct EncryptedContent<'a> {
 }
 
 impl EncryptedContent<'_> {
-    /// Returns the first time from `min_expiry` that has the tag of this content under `key`.
+    /// Returns a time after `min_expiry` that has the tag of this content under `key`.
     pub fn add_tag(&self, min_expiry: Timestamp, id: RequestId, key: &EncryptionKey) -> Timestamp {
+        let min_expiry = min_expiry.saturating_add(MIN_TAG_DELAY);
         let delay_ms = self.compute_tag(id, key).wrapping_sub(min_expiry.0) % TAG_MODULUS_MS;
         Timestamp(min_expiry.0.saturating_add(delay_ms))
     }
 
-    /// Returns whether `expires_at` has a tag, which is not that of this content under any of `keys`.
-    pub fn is_excluded(
-        &self,
-        expires_at: Timestamp,
-        id: RequestId,
-        keys: &[EncryptionKey],
-    ) -> bool {
-        has_marker(expires_at, id)
+    /// Returns whether `rejection` has a tag, which is not that of this content under any of `keys`.
+    pub fn is_excluded(&self, rejection: &Entry, keys: &[EncryptionKey]) -> bool {
+        let (id, expires_at) =
+            (rejection.request.get_key().request_id, rejection.request.get_expires_at());
+        expires_at.duration_since(rejection.timestamp) >= MIN_TAGGED_LEAD
+            && expires_at.0 % MARKER_MODULUS_MS == compute_marker(id)
             && keys.iter().all(|key| self.compute_tag(id, key) != expires_at.0 % TAG_MODULUS_MS)
     }
 
@@ -45,15 +53,6 @@ impl EncryptedContent<'_> {
         let value = decode_prefix(Digest::hash_value("kiravale/content-tag/v1", &content));
         value % TAG_MODULUS_MS / MARKER_MODULUS_MS * MARKER_MODULUS_MS + compute_marker(id)
     }
-}
-
-/// Returns the first time from `min_expiry` that has no tag.
-pub(super) fn omit_tag(min_expiry: Timestamp, id: RequestId) -> Timestamp {
-    Timestamp(min_expiry.0.saturating_add(has_marker(min_expiry, id).into()))
-}
-
-fn has_marker(expires_at: Timestamp, id: RequestId) -> bool {
-    expires_at.0 % MARKER_MODULUS_MS == compute_marker(id)
 }
 
 fn compute_marker(id: RequestId) -> u64 {
@@ -66,6 +65,8 @@ fn decode_prefix(digest: Digest) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::{Height, Position, RequestContent};
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -82,19 +83,28 @@ mod tests {
         };
         let original = build_content(b"EUR 100", [0; 4]);
         let others = [build_content(b"EUR 101", [0; 4]), build_content(b"EUR 100", [1; 4])];
-        let mut match_count = 0;
-        for _ in 0..10_000 {
-            let (id, time) = (RequestId(rng.random()), Timestamp(rng.random_range(0..1 << 42)));
-            let tagged = original.add_tag(time, id, &keys[1]);
-            assert!((time.0..time.0 + TAG_MODULUS_MS).contains(&tagged.0));
-            assert!(!original.is_excluded(tagged, id, &keys));
-            assert!(!original.is_excluded(omit_tag(time, id), id, &keys));
-            match_count +=
-                others.iter().filter(|it| !it.is_excluded(tagged, id, &keys[1..])).count();
+        let (consortium, mut match_count) = (TestConsortium::new(4, 1), 0);
+        for _ in 0..2_000 {
+            let (request_id, now) =
+                (RequestId(rng.random()), Timestamp(rng.random_range(1 << 20..1 << 42)));
+            let build_entry = |expires_at, timestamp| {
+                let content = RequestContent {
+                    request_id,
+                    expires_at,
+                    ..TestConsortium::build_content(0, b"")
+                };
+                let request = consortium.sign_request(0, &content);
+                Entry { position: Position(0), height: Height(1), timestamp, request }
+            };
+            let min_expiry = now.saturating_add(MIN_TAGGED_LIFETIME);
+            let expires_at = original.add_tag(min_expiry, request_id, &keys[1]);
+            assert!(expires_at.duration_since(min_expiry) < Duration::from_secs(323));
+            let tagged = build_entry(expires_at, Timestamp(now.0 + rng.random_range(0..40_000)));
+            assert!(!original.is_excluded(&tagged, &keys));
+            match_count += others.iter().filter(|it| !it.is_excluded(&tagged, &keys[1..])).count();
+            let untagged = build_entry(min_expiry, Timestamp(now.0 - rng.random_range(0..20_000)));
+            assert!(!original.is_excluded(&untagged, &keys), "a request of 0.4.0 has no tag");
         }
-        assert!(
-            match_count < 40,
-            "{match_count} of 20,000 other contents match, expected about 20"
-        );
+        assert!(match_count < 12, "{match_count} of 4,000 other contents match, expected about 4");
     }
 }

@@ -27,6 +27,16 @@ pub struct EarlierImport {
     has_line_ends: bool,
 }
 
+/// A row, and a record of an earlier release with its content.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub struct RecordedRow {
+    pub line_number: u64,
+    pub request_id: RequestId,
+    /// Whether the ledger shows that the record is not of this file, so that it may be an earlier event.
+    pub is_of_other_file: bool,
+}
+
 impl EarlierImport {
     /// Adds the next row. The id of an encrypted one would let a validator confirm a guess of its
     /// plaintext, and those releases had neither encryption nor streams.
@@ -63,22 +73,32 @@ impl EarlierImport {
         self.iter_matches(origins).map(|(_, id, _)| derive_id(id)).collect()
     }
 
-    /// Returns the line and the recorded id of each row that is identical to an earlier release's record,
-    /// or none if the ledger shows that only other files recorded those. `has_scoped_record` is whether
-    /// any of [`EarlierImport::list_scoped_ids`] is recorded.
+    /// Returns each row that is identical to an earlier release's record, or none if the ledger shows that
+    /// only other files recorded those. `scoped_states` is whether each of [`EarlierImport::list_scoped_ids`]
+    /// is recorded.
     pub fn list_recorded_rows(
         &self,
         origins: &[Option<RequestOrigin>],
-        has_scoped_record: bool,
-    ) -> Vec<(u64, RequestId)> {
-        let mut rows = Vec::from_iter(self.iter_matches(origins).map(|(line, id, _)| (line, id)));
-        let may_be_own = has_scoped_record
-            || self.has_line_ends
-            // `--matching-rows existing` has then left no record of this file.
-            || rows.len() == self.candidates.len()
-            || self.iter_matches(origins).any(|(_, _, origin)| !self.is_of_other_file(origin));
-        rows.dedup_by_key(|&mut (line, _)| line);
-        if may_be_own { rows } else { Vec::new() }
+        scoped_states: &[bool],
+    ) -> Vec<RecordedRow> {
+        let matches =
+            self.iter_matches(origins).zip(self.list_scoped_ids(origins)).zip(scoped_states);
+        let mut rows =
+            Vec::from_iter(matches.map(|(((line_number, id, origin), scoped_id), &is_scoped)| {
+                RecordedRow {
+                    line_number,
+                    request_id: if is_scoped { scoped_id } else { id },
+                    is_of_other_file: !is_scoped
+                        && !self.has_line_ends
+                        && self.is_of_other_file(origin),
+                }
+            }));
+        // `--matching-rows existing` may have left no record of a file whose rows were all recorded.
+        if rows.len() < self.candidates.len() && rows.iter().all(|row| row.is_of_other_file) {
+            rows.clear();
+        }
+        rows.dedup_by_key(|row| row.line_number);
+        rows
     }
 
     /// The rows of release 0.1.0 have no label or link, and no tag.

@@ -1,13 +1,14 @@
 use std::collections::HashSet;
 
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Request, RequestContent};
+use kiravale_types::{Request, RequestContent, Timestamp};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::*;
+use crate::RequestOrigin;
 
 fn read_import(name: &str, rows: &[Value]) -> (Import, Vec<Row>) {
     let mut import = Import::new(name.parse().unwrap());
@@ -120,4 +121,42 @@ fn without_an_import_id_every_row_needs_a_request_id() {
     let rows = Vec::from_iter(RecordReader::new(text.as_bytes(), None));
     let [Ok(_), Err(error)] = &rows[..] else { panic!("expected a row and an error: {rows:?}") };
     assert_eq!(error, &RowError { line_number: 3, message: MISSING_ID_MESSAGE.into() });
+}
+
+/// Release 0.3.0 made these ids and expiries for the files `A x, A x, B y` and, with `--matching-rows new`,
+/// `A x, C z`.
+const EARLIER_ENTRIES: [(&str, u64); 4] = [
+    ("da92bdef-617d-8ed6-8510-8ab736a3664f", 1799560573324),
+    ("c9a3dbc2-8b76-8693-831f-dafb7328afe6", 1799560573324),
+    ("7ba45179-125c-8209-bdd1-afe640025d3a", 1799560573324),
+    ("a2d19f77-0d21-87ef-be7b-6d6cd6363b03", 1799561204140),
+];
+
+/// `rows` are trade ids and payloads, and the ledger has the first `entry_count` of [`EARLIER_ENTRIES`].
+/// Returns the line of each refused row, the index of its entry, and whether that is of another file.
+fn list_refused_rows(rows: &[&str], entry_count: usize) -> Vec<(u64, usize, bool)> {
+    let find_index =
+        |id: RequestId| EARLIER_ENTRIES[..entry_count].iter().position(|it| it.0 == id.to_string());
+    let find_origin = |id| {
+        let expires_at = Timestamp(EARLIER_ENTRIES[find_index(id)?].1);
+        Some(RequestOrigin { expires_at, after: Some(RequestId::new_label([1; 16])) })
+    };
+    let rows = rows.iter().map(|row| row.split_once(' ').unwrap());
+    let rows = rows.map(|(trade_id, payload)| json!({"kind": "payment_release", "trade_id": trade_id, "payload": payload}));
+    let mut earlier = EarlierImport::default();
+    read_import("name", &Vec::from_iter(rows)).1.iter().for_each(|row| earlier.add_row(row));
+    let origins = Vec::from_iter(earlier.list_row_ids().into_iter().map(find_origin));
+    let scoped_ids = earlier.list_scoped_ids(&origins).into_iter();
+    let scoped_states = Vec::from_iter(scoped_ids.map(|id| find_index(id).is_some()));
+    let rows = earlier.list_recorded_rows(&origins, &scoped_states).into_iter();
+    rows.map(|it| (it.line_number, find_index(it.request_id).unwrap(), it.is_of_other_file))
+        .collect()
+}
+
+#[test]
+fn a_file_of_release_0_3_0_is_told_from_one_that_shares_its_rows() {
+    assert_eq!(list_refused_rows(&["B y", "A x", "A x"], 2), [(2, 0, false), (3, 1, false)]);
+    assert_eq!(list_refused_rows(&["A x", "C z"], 4), [(1, 3, false)]);
+    assert_eq!(list_refused_rows(&["B y"], 3), [(1, 2, true)]);
+    assert_eq!(list_refused_rows(&["A x", "C z"], 3), []);
 }

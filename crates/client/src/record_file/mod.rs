@@ -22,7 +22,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use self::csv::{Header, has_open_quote, is_row_like};
-pub use self::earlier_import::EarlierImport;
+pub use self::earlier_import::{EarlierImport, RecordedRow};
 pub use self::import::{Import, ImportId};
 use self::import::{hash_content, hash_public_content};
 pub use self::keyed_record::{parse_idempotency_key, parse_keyed_record};

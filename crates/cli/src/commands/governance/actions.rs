@@ -14,7 +14,7 @@ use kiravale_types::{
 };
 
 use crate::descriptor::{Descriptor, MemberDescriptor};
-use crate::encryption::read_public_encryption_key;
+use crate::encryption::resolve_public_encryption_key;
 
 /// What a member does alone. With `--member` of another member, it is a proposal.
 #[derive(clap::Subcommand)]
@@ -44,7 +44,13 @@ pub enum MemberAction {
         owner: Owner,
     },
     /// Replace the member's governance key
-    ReplaceKey(NewKey),
+    ReplaceKey {
+        #[command(flatten)]
+        key: NewKey,
+        /// Register this encryption key at once, because the replacement ends the member's current one
+        #[arg(long, value_name = "FILE", conflicts_with_all = ["proof", "member"])]
+        encryption_key: Option<String>,
+    },
     /// Register or replace the key for which others encrypt. For an auditor it is a proposal
     RegisterEncryptionKey {
         /// The file from `kiravale keygen --encryption`, or its public key as a file or in hexadecimal
@@ -146,7 +152,7 @@ pub struct Owner {
 #[derive(clap::Args)]
 pub struct NewKey {
     /// The new private key file or PKCS#11 URI or, with --proof, the public key in hexadecimal or as a file
-    new_key: KeySource,
+    pub(super) new_key: KeySource,
     /// What `kiravale prove-key` printed for the new key; for a governance key, with `--role governance`
     #[arg(long, value_name = "HEX")]
     proof: Option<Signature>,
@@ -203,8 +209,13 @@ impl MemberAction {
                 let public_key = client_key.resolve_public_key()?;
                 GovernanceAction::LabelClient { member: get_name(owner)?, public_key, label }
             }
-            Self::ReplaceKey(arguments) => {
-                let (member, key) = prove_key(arguments, KeyRole::Governance)?;
+            Self::ReplaceKey { encryption_key: Some(_), .. } => {
+                bail!(
+                    "--encryption-key needs a second entry; sign `register-encryption-key` with the new key"
+                )
+            }
+            Self::ReplaceKey { key, .. } => {
+                let (member, key) = prove_key(key, KeyRole::Governance)?;
                 GovernanceAction::ReplaceGovernanceKey { member, key }
             }
             Self::RevokeClient { client_key, owner } => {
@@ -212,14 +223,13 @@ impl MemberAction {
                 GovernanceAction::RevokeClient { member: get_name(owner)?, public_key }
             }
             Self::RegisterEncryptionKey { encryption_key: text, auditor, owner } => {
-                let read_file = |_| read_public_encryption_key(text.as_ref());
                 let holder = match auditor {
                     Some(name) => KeyHolder::Auditor(name),
                     None => KeyHolder::Member(get_name(owner)?),
                 };
                 GovernanceAction::RegisterEncryptionKey {
                     holder,
-                    encryption_key: text.parse().or_else(read_file)?,
+                    encryption_key: resolve_public_encryption_key(&text)?,
                 }
             }
             Self::ChangeAddresses { peer_address, api_address, owner } => {

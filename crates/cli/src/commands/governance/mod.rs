@@ -2,6 +2,7 @@
 
 mod actions;
 mod encryption_keys;
+mod key_replacement;
 mod listing;
 mod offline;
 mod submission;
@@ -10,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kiravale_client::{ClientConfig, Consortium, Error};
+use kiravale_client::{Consortium, Error};
 use kiravale_keys::KeySource;
 use kiravale_types::governance::{GovernanceAction, GovernanceEntry};
 use kiravale_types::{Digest, PublicKey, Role};
@@ -26,8 +27,8 @@ use crate::output::{print_json, print_line};
 /// Bounds the time for which an unknown outcome stays open.
 const ENTRY_LIFETIME: Duration = Duration::from_secs(60);
 /// The ledger cannot distinguish what a thief did with a governance key from what its member did.
-const REPLACEMENT_ADVICE: &str = "If the member has an encryption key, run `register-encryption-key` with the \
-    new governance key now. If the previous one was stolen, also check `list --clients`: a client that the \
+const REPLACEMENT_ADVICE: &str = "If the member has an encryption key, and you passed no --encryption-key, run \
+    `register-encryption-key` with the new governance key now. If the previous one was stolen, also check `list --clients`: a client that the \
     thief registered stays valid";
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -121,8 +122,8 @@ pub async fn run_governance(mut arguments: Arguments) -> Result<()> {
     }
     let mut connection = arguments.connection.open_connection()?;
     let request_lifetime = arguments.connection.credentials.extend_lifetime(ENTRY_LIFETIME);
-    let config = ClientConfig { request_lifetime, ..connection.config.clone() };
-    connection.client = connection.create_client(config)?;
+    connection.config.request_lifetime = request_lifetime;
+    connection.client = connection.create_client(connection.config.clone())?;
     let ledger_id = connection.get_consortium().get_ledger_id();
     let outcome = match arguments.command {
         Command::List { clients } => {
@@ -162,6 +163,11 @@ async fn sign_and_submit(
     check_governance_key(consortium, &connection.public_key)?;
     let signer = retry_read(connection, || client.find_member(connection.public_key)).await?;
     let signer = signer.context("--key is not the governance key of a member")?;
+    if let SigningCommand::Member(MemberAction::ReplaceKey { key, encryption_key: Some(text) }) =
+        &command
+    {
+        return key_replacement::replace_keys(connection, signer, &key.new_key, text).await;
+    }
     let entry = command.build_entry(&consortium.get_committee(), || Ok(signer.clone()))?;
     let action = submission::find_action(connection, &entry).await?;
     if let GovernanceEntry::Approve(id) | GovernanceEntry::Withdraw(id) = entry

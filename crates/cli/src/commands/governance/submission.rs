@@ -49,14 +49,28 @@ pub(super) async fn submit_entry(
     cancellation: Option<Request>,
     action: Option<GovernanceAction>,
 ) -> Result<Outcome> {
-    let client = &connection.client;
-    // The entry may revoke the key that makes these calls.
-    let head = retry_read(connection, || client.get_latest_head()).await?;
-    retry_read(connection, || client.find_member(request.get_client())).await?;
     let retires_key = match &action {
         Some(action) => may_retire_key(connection, action).await,
         None => false,
     };
+    let outcome = record_entry(connection, request, cancellation, action).await?;
+    if retires_key {
+        wait_for_senders(connection, &outcome).await;
+    }
+    Ok(outcome)
+}
+
+/// Like [`submit_entry`], without the wait for senders.
+pub(super) async fn record_entry(
+    connection: &Connection,
+    request: &Request,
+    cancellation: Option<Request>,
+    action: Option<GovernanceAction>,
+) -> Result<Outcome> {
+    let client = &connection.client;
+    // The entry may revoke the key that makes these calls.
+    let head = retry_read(connection, || client.get_latest_head()).await?;
+    retry_read(connection, || client.find_member(request.get_client())).await?;
     let submission = client.submit_or_cancel_governance(request, cancellation);
     let outcome = connection.wait_for_response(submission).await;
     let entry = outcome.context(UNKNOWN_OUTCOME)?.map_err(|it| explain_error(it, request))?.entry;
@@ -79,11 +93,7 @@ pub(super) async fn submit_entry(
         | GovernanceEntry::StageProtocol(_)
         | GovernanceEntry::Cancel => None,
     };
-    let outcome = Outcome { position, action, proposal };
-    if retires_key {
-        wait_for_senders(connection, &outcome).await;
-    }
-    Ok(outcome)
+    Ok(Outcome { position, action, proposal })
 }
 
 /// Adds to `error` what it leaves open about `request`.

@@ -30,9 +30,13 @@ pub async fn check_earlier_import(
     let origins = lookup.find_records(&earlier.list_row_ids(), identity).await?;
     let scoped_states = lookup.find_recorded_ids(&earlier.list_scoped_ids(&origins)).await?;
     let mut errors = RowErrors::default();
-    for (line_number, id) in earlier.list_recorded_rows(&origins, scoped_states.contains(&true)) {
-        let message = format!("the row is identical to the record with request_id {id}");
-        errors.push_error(&RowError { line_number, message });
+    for row in earlier.list_recorded_rows(&origins, &scoped_states) {
+        let origin = if row.is_of_other_file { ", which another file recorded" } else { "" };
+        let message = format!(
+            "the row is identical to the record with request_id {}{origin}",
+            row.request_id
+        );
+        errors.push_error(&RowError { line_number: row.line_number, message });
     }
     errors.into_result().context(ADVICE)
 }

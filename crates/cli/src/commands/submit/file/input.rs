@@ -1,6 +1,6 @@
 //! Opens and checks the input file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, BufReader, Seek, SeekFrom};
@@ -42,7 +42,8 @@ pub struct CheckedFile {
     pub payload_bytes: u64,
     pub max_payload_bytes: usize,
     pub has_streams: bool,
-    pub has_after: bool,
+    /// The `after` of every row.
+    pub predecessor_ids: HashSet<RequestId>,
     /// Those of all rows.
     pub recipients: BTreeSet<String>,
     pub rows: Vec<RowId>,
@@ -125,7 +126,7 @@ fn check_rows(
                 let Row { line_number, record, has_derived_id, .. } = row;
                 checked.max_payload_bytes = checked.max_payload_bytes.max(record.payload.len());
                 checked.has_streams |= !record.streams.is_empty();
-                checked.has_after |= record.after.is_some();
+                checked.predecessor_ids.extend(record.after);
                 checked.payload_bytes += record.payload.len() as u64;
                 checked.recipients.extend(record.recipients.into_iter().flatten());
                 checked.rows.push(RowId {

@@ -25,11 +25,17 @@ pub struct Lookup<'a> {
     connection: &'a Connection,
     /// Concurrent reads share one read budget, so each response restarts the timeout of all.
     progress: Notify,
+    includes_rejections: bool,
 }
 
 impl<'a> Lookup<'a> {
     pub fn new(connection: &'a Connection) -> Self {
-        Self { connection, progress: Notify::new() }
+        Self { connection, progress: Notify::new(), includes_rejections: false }
+    }
+
+    /// Makes a rejection count as a record.
+    pub fn with_rejections(self) -> Self {
+        Self { includes_rejections: true, ..self }
     }
 
     /// Returns for each of `request_ids` whether it is recorded so far.
@@ -69,7 +75,12 @@ impl<'a> Lookup<'a> {
     ) -> Result<Vec<Option<RequestOrigin>>> {
         let mut results = Vec::new();
         while let remaining_ids @ [_, ..] = &request_ids[results.len()..] {
-            let read = || self.connection.client.find_first_requests(remaining_ids, end);
+            let read = || async {
+                match self.includes_rejections {
+                    true => self.connection.client.find_first_entries(remaining_ids, end).await,
+                    false => self.connection.client.find_first_requests(remaining_ids, end).await,
+                }
+            };
             results.extend(self.retry_read(read).await?);
         }
         Ok(results)

@@ -1,5 +1,6 @@
 //! `kiravale submit --file`: checks every row, and then submits all of them.
 
+mod admission;
 mod earlier_import;
 mod input;
 mod lookup;
@@ -18,14 +19,15 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_client::record_file::{ImportId, Row, RowError};
-use kiravale_client::{Client, Error, Record};
+use kiravale_client::{Client, Error, Submission};
 use kiravale_types::{CommitCertificate, Position, RequestId, ValidatorIndex};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::task::unconstrained;
 
+use self::admission::{Admission, AdmittedRow};
 use self::input::{CheckedFile, Input, RowErrors, check_file, open_seekable_file, read_rows};
-use self::row_states::RowStates;
+use self::row_states::{RowState, RowStates};
 use self::scheduler::{Assignment, Scheduler};
 use self::signer::RunSigner;
 use crate::commands::connection::Connection;
@@ -76,8 +78,7 @@ struct RowResult {
 
 struct RowJob {
     index: usize,
-    record: Record,
-    is_recorded: bool,
+    state: RowState,
     /// Whether a record with other line ends is the same row, and so no conflict.
     is_text: bool,
     assignment: Assignment,
@@ -104,7 +105,7 @@ pub async fn submit_file(
     let row_count = checked.rows.len() as u64;
     let mut config = connection.config.clone();
     config.response_timeout += SHARED_LINK_DURATION_PER_BYTE * checked.max_payload_bytes as u32;
-    if checked.has_after {
+    if !checked.predecessor_ids.is_empty() {
         // A row must not expire while the command waits for its `after`.
         config.request_lifetime = config.request_lifetime.saturating_add(connection.timeout);
     }
@@ -188,6 +189,11 @@ async fn submit_rows(
         * connection.get_consortium().get_genesis().lane_quota_bytes as usize;
     let mut scheduler = Scheduler::new(row_senders.len(), window_bytes);
     let mut rows = read_rows(file)?.enumerate().fuse();
+    let mut admission = Admission::new(&checked.predecessor_ids);
+    let send_row = |row: AdmittedRow<RowJob>| {
+        // A client that has ended has sent its failure, which ends the loop.
+        let _ = row_senders[row.data.assignment.client_index].send(row);
+    };
 
     let progress_bar = create_progress_bar(checked.rows.len() as u64);
     let mut checked_rows = checked.rows.iter();
@@ -201,15 +207,9 @@ async fn submit_rows(
             let Row { mut record, is_text, .. } = row;
             record.request_id = states.get_request_id(record.request_id);
             let assignment = scheduler.assign_row(&record);
-            let sender = &row_senders[assignment.client_index];
-            // A client that has ended has sent its failure, which ends this loop.
-            let _ = sender.send(RowJob {
-                index,
-                record,
-                is_recorded: states.is_recorded[index],
-                is_text,
-                assignment,
-            });
+            let state = states.states[index];
+            let job = RowJob { index, state, is_text, assignment };
+            admission.admit_row(record, state, job).into_iter().for_each(send_row);
         }
         if scheduler.is_idle() {
             break;
@@ -217,6 +217,9 @@ async fn submit_rows(
         let outcome = connection.limit_wait(outcomes.recv()).await?;
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
+        let is_success = outcome.is_ok();
+        let has_record = is_success
+            || matches!(&outcome, Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none());
         let unrecorded = RowResult {
             line: line_number,
             request_id: checked.rows[index].request_id,
@@ -244,7 +247,7 @@ async fn submit_rows(
             // Any other cause than a rejection or a conflict ends the run with its own outcome.
             Err(Error::PredecessorFailed) => RowResult {
                 rejection: Some(
-                    "an earlier row of its trade or stream is not recorded, or its `after` is rejected".into(),
+                    "an earlier row of its trade or stream, or its `after`, is not recorded".into(),
                 ),
                 ..unrecorded
             },
@@ -255,6 +258,8 @@ async fn submit_rows(
             },
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
+        let request_id = states.get_request_id(checked.rows[index].request_id);
+        admission.complete_row(request_id, has_record, is_success).into_iter().for_each(send_row);
         scheduler.complete_row(assignment);
         progress_bar.inc(1);
     }
@@ -276,10 +281,23 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
     homes.into_iter().cycle().take(client_count).map(Some).collect()
 }
 
+async fn start_row(client: &Client, row: AdmittedRow<&RowJob>) -> Result<Submission, Error> {
+    let AdmittedRow { record, is_refused, data: &RowJob { state, is_text, .. } } = row;
+    if is_refused {
+        return client.start_refused_row(record, is_text).await;
+    }
+    // A row without streams conflicts with a rejection, also behind a failure, and fails its trade.
+    let is_conflict = state == RowState::Rejected && record.streams.is_empty();
+    if is_conflict {
+        drop(client.start_refused_row(record.clone(), is_text).await?);
+    }
+    client.start_row_submission(record, is_conflict || state == RowState::Recorded, is_text).await
+}
+
 /// It ends at the first failure that is no row's result, so that no later row of that trade commits.
 async fn run_client(
     client: Client,
-    mut rows: mpsc::UnboundedReceiver<RowJob>,
+    mut rows: mpsc::UnboundedReceiver<AdmittedRow<RowJob>>,
     outcomes: mpsc::UnboundedSender<Outcome>,
 ) {
     let mut submissions = FuturesUnordered::new();
@@ -287,8 +305,10 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(RowJob { index, record, is_recorded, is_text, assignment }) = rows.recv() => {
-                match client.start_row_submission(record, is_recorded, is_text).await {
+            Some(AdmittedRow { record, is_refused, data }) = rows.recv() => {
+                let result = start_row(&client, AdmittedRow { record, is_refused, data: &data }).await;
+                let RowJob { index, assignment, .. } = data;
+                match result {
                     Ok(submission) => {
                         submissions.push(submission.map(move |it| (index, assignment, it)));
                         continue;

@@ -12,7 +12,15 @@ use crate::commands::connection::Connection;
 pub struct RowStates {
     opening_row: Option<OpeningRow>,
     /// By row index. A concurrent run may have recorded further rows.
-    pub is_recorded: Vec<bool>,
+    pub states: Vec<RowState>,
+}
+
+/// What the ledger has for a row's id.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RowState {
+    Absent,
+    Recorded,
+    Rejected,
 }
 
 struct OpeningRow {
@@ -34,17 +42,18 @@ impl RowStates {
             None => None,
         };
         let get_known_state = |row: &RowId| match &opening_row {
-            Some(opening_row) if row.request_id == opening_row.derived_id => Some(true),
-            Some(opening_row) if row.has_derived_id && opening_row.is_new => Some(false),
+            Some(opening_row) if row.request_id == opening_row.derived_id => {
+                Some(RowState::Recorded)
+            }
+            Some(opening_row) if row.has_derived_id && opening_row.is_new => Some(RowState::Absent),
             _ => None,
         };
         let unknown_rows = file.rows.iter().filter(|row| get_known_state(row).is_none());
         let request_ids = Vec::from_iter(unknown_rows.map(|row| row.request_id));
-        let mut results =
-            Lookup::new(connection).find_recorded_ids(&request_ids).await?.into_iter();
-        let states = file.rows.iter().map(|row| get_known_state(row).or_else(|| results.next()));
-        let is_recorded = states.map(|state| state == Some(true)).collect();
-        Ok(Self { opening_row, is_recorded })
+        let mut results = look_up_rows(connection, &request_ids).await?.into_iter();
+        let states =
+            file.rows.iter().filter_map(|row| get_known_state(row).or_else(|| results.next()));
+        Ok(Self { states: states.collect(), opening_row })
     }
 
     /// Returns the id under which the row with `row_id` is recorded.
@@ -52,6 +61,20 @@ impl RowStates {
         let opening_row = self.opening_row.as_ref().filter(|row| row.derived_id == row_id);
         opening_row.map_or(row_id, |row| row.recorded_id)
     }
+}
+
+async fn look_up_rows(connection: &Connection, request_ids: &[RequestId]) -> Result<Vec<RowState>> {
+    let entry_states =
+        Lookup::new(connection).with_rejections().find_recorded_ids(request_ids).await?;
+    let entry_ids = request_ids.iter().zip(&entry_states).filter(|it| *it.1).map(|it| *it.0);
+    let mut record_states =
+        Lookup::new(connection).find_recorded_ids(&Vec::from_iter(entry_ids)).await?.into_iter();
+    let states = entry_states.into_iter().map(|has_entry| match has_entry {
+        false => RowState::Absent,
+        true if record_states.next() == Some(true) => RowState::Recorded,
+        true => RowState::Rejected,
+    });
+    Ok(states.collect())
 }
 
 async fn submit_opening_row(
