@@ -656,9 +656,9 @@ def falsify_application_subscriptions(history: History) -> None:
 @expect_violations("load no_silent_drop", "python resumes_with_ledger", "application_exception")
 def stall_application(history: History) -> None:
     find_event(history, "drain", "load")["pending"] = ["run_race"]
-    find_submission(
-        history, "python", "committed", lambda it: it["member"] != history.quota_member
-    )["start"] -= 30
+    # A pause of the ledger excuses a stall, so one call is not enough.
+    for event in [it for it in history.events["application"] if it["operation"] == "submit"][::20]:
+        event["start"] -= 30
     events.append(
         find_event(history, "drain", "load") | {"operation": "error", "message": "exception"}
     )
