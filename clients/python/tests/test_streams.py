@@ -132,6 +132,18 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
     assert asyncio.run(submit_updates()) == 20
 
 
+def test_appends_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: Devnet) -> None:
+    """No `after` links them, so only the order of the calls can order them."""
+
+    async def submit_appends() -> list[int]:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            calls = [client.submit(build_record(StreamUpdate("appends"))) for _ in range(20)]
+            return [it.entry.position for it in await asyncio.gather(*reversed(calls))]
+
+    positions = asyncio.run(submit_appends())
+    assert positions == sorted(set(positions), reverse=True)
+
+
 @pytest.mark.parametrize("method", ["submit", "start_submission", "submit_many"])
 def test_reading_a_failure_admits_no_update_behind_it(devnet: Devnet, method: str) -> None:
     async def submit_updates() -> None:

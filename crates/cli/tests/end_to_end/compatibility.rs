@@ -239,10 +239,22 @@ fn released_vote_log_is_accepted_only_once_and_only_with_its_validators_votes() 
     let mut process = workspace.start_command("run --data-directory cluster/validator-1");
     process.wait_for_output("belong to another key");
     crate::support::wait_until("the start ends", || process.get_exit_status().is_some());
+    assert_eq!(process.get_exit_status().and_then(|status| status.code()), Some(1));
     assert!(crate::backup::read_files(&get_log_path(1)) == files);
     assert!(!workspace.get_path("cluster/validator-1/vote-log-version").exists());
     fs::remove_dir_all(get_log_path(1))?;
     assert!(reports_lost_log(&workspace, VALIDATORS[1]));
+
+    // The other files now show that the key is right, so only the log is foreign.
+    fs::remove_dir_all(get_log_path(1))?;
+    fs::remove_file(workspace.get_path("cluster/validator-1/vote-log-version"))?;
+    extract_fixture(&workspace, FIRST_RELEASE, &["cluster/validator-2/vote-log"]);
+    fs::rename(get_log_path(2), get_log_path(1))?;
+    let mut process = workspace.start_command("run --data-directory cluster/validator-1");
+    process.wait_for_output("validator started");
+    assert_contains(&process.read_output(), "has a wrong signature");
+    assert_contains(&process.read_output(), "the vote log is lost");
+    drop(process);
 
     extract_fixture(&workspace, FIRST_RELEASE, &["cluster/validator-2/vote-log"]);
     workspace.run_command(

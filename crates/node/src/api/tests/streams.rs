@@ -170,13 +170,14 @@ async fn no_edit_of_a_proof_hides_a_version() {
 async fn an_omitted_version_is_returned_and_becomes_evidence() {
     let cluster = Cluster::start().await;
     wait_for(cluster.create_client(1).submit(build_record(&[("title", 0)]))).await.unwrap();
-    let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
-    cluster.validators[0].api.set_false_history(Some(settings));
-    let liar_key = cluster.fixture.validator_keys[0].get_public_key();
-    let is_liars_search = |it: &kiravale_types::receipt::SignedReceipt| {
-        it.signer == liar_key
-            && matches!(it.body.content, kiravale_types::receipt::ServedContent::Search(_))
+    let directory = tempfile::tempdir().unwrap();
+    let log_path = directory.path().join("false-responses");
+    let settings = FalseHistorySettings {
+        start: Position(0),
+        readers: Some(vec![cluster.auditor_key.get_public_key()]),
+        log_path: Some(log_path.clone()),
     };
+    cluster.validators[0].api.set_false_history(Some(settings));
     // A reader leaves its home validator if that is not among the first quorum to confirm the head.
     let archive = wait_for(async {
         loop {
@@ -184,7 +185,7 @@ async fn an_omitted_version_is_returned_and_becomes_evidence() {
             let (status, proof) = auditor.prove_stream("title").await.unwrap();
             assert_eq!(status.version, 1);
             proof.verify(&cluster.fixture.committee).unwrap();
-            if archive.receipts.lock().iter().any(is_liars_search) {
+            if log_path.exists() {
                 return archive;
             }
         }
