@@ -11,7 +11,6 @@ from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import ProxyHandler, build_opener
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_command_bugs import run_script
 from system_tests.test_key_rotation import rotate_key
@@ -100,7 +99,6 @@ def test_a_killed_init_can_be_repeated_after_a_set_change(new_devnet: Devnet) ->
     raise AssertionError("init never completes")
 
 
-@mark_open_bug("K910")
 def test_a_rotation_of_the_wrong_member_does_not_restart_the_keys_holder(
     new_devnet: Devnet,
 ) -> None:
@@ -116,7 +114,7 @@ def test_a_rotation_of_the_wrong_member_does_not_restart_the_keys_holder(
     wait_until(count_entries)
     deadline = time.monotonic() + 20
     while time.monotonic() < deadline:
-        require_promise(count_entries() <= 2, "validator 3 keeps entering the same set")
+        assert count_entries() <= 2, "validator 3 keeps entering the same set"
         time.sleep(0.2)
 
 

@@ -22,13 +22,12 @@ its request once, at an instant at which that validator was one build behind and
 
 ## Long gaps after the timeouts had adapted
 
-With that fix, real processes still had gaps of 24 s at delays of 4 s. Traces of the simulator at 5 tx/s showed five causes:
+With that fix, real processes still had gaps of 24 s at delays of 4 s. Traces of the simulator at 5 tx/s showed four causes:
 
 | Cause | Fix |
 |---|---|
 | A link counted as slow only beyond 1 s, and a disk only beyond the whole margin, although a vote can wait for two syncs. At 0.7 s and 1 s, nearly every term failed | A link counts beyond 350 ms, and the sum beyond half of the margin |
-| Observation windows ran on during a stall, in which nobody lags. The first commit was followed by a seal and another abort | A stall of 2 s starts them again |
-| The complaint about a validator that does not advance ignored the excess round trip of a quorum | It adds that, as the limit of a healthy lag does |
+| The complaint about a validator that does not advance ignored the excess round trip of a quorum, so each return to optimistic mode ended in another abort | It adds that, as the limit of a healthy lag does |
 | The validator with the slow link led terms, because it does not know that it lags | Voters pass over a scheduled leader that lags too much to be healthy |
 | The sequencer's handover had 1.5 s, whatever a quorum needs | The measured delays extend that |
 
@@ -38,10 +37,10 @@ With that fix, real processes still had gaps of 24 s at delays of 4 s. Traces of
 | 1.5, 8 | 17.0 | 6.0 | 7.5 | 3.0 |
 | 4, 4 | 15.7 | 15.3 | 15.7 | 4.0 |
 
-Those are one or two seeds each. The runs before had an observation window of 0.4 s, and those after had 5 s. `commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link` is the test.
+Those are one or two seeds each. The runs before had an observation window of 0.4 s, and those after had 5 s and the rule that [K957](bug-k957-slow-disks-stay-in-bft-mode.md) removed. `commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link` is the test.
 
 **What remains.** The abort at the start of the faults takes about four times the delay, because the histories and each vote need the slow quorum. A validator with a slow disk can lose a term as a leader, which costs as much.
 The deadline follows a slow link only after 48 heartbeats, so that a flood cannot raise it (F5). In `slower_of_a_slow_disk_and_a_slow_link_delays_no_request`, an abort within that time makes one request take over 4.2 s at 0.7 s
 and 1 s. That test stays an expected failure.
 
-**Cost.** After a stall of over 2 s, optimistic mode returns at least one observation window later. With the first fix, the highest latency was unchanged in 11 of 12 seeds of that test with colluders, and lower in one.
+**Cost.** With the first fix, the highest latency was unchanged in 11 of 12 seeds of that test with colluders, and lower in one.

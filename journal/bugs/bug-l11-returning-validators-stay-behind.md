@@ -1,23 +1,24 @@
-# L11: returning validators stay behind under load (open)
+# L11: returning validators stayed behind under load
 
-**Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stay 3 to 9 s behind until the load ends.
+**Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 
-**Cause.** By that test's logs and by reading: `Client::schedule_downloads` returns at its target, and the next session starts only after the last import. The link idles for a part of each session, which thus
-takes as long as the ledger needs to grow by as much. The lag never falls to the 2 s at which the validator subscribes. One late chunk also stops the download after three ranges, however short they are.
+**Causes,** from a log of each chunk and range of that case on real processes. Each one showed only after the previous ones were fixed.
 
-**Tests.** `a_raised_target_is_downloaded_before_the_import_of_earlier_ranges` and the restored `a_late_chunk_does_not_stop_the_download_of_later_ranges` are expected failures.
-
-## A fix that is not merged
-
-[The patch](bug-l11-open-pipeline.patch) waits for a higher target while any range is in flight. It allows eight ranges, within the bytes of three full ones; an earlier change to eight full ones exceeded the memory bound.
-Both tests and the other unit tests of catch-up pass with it.
-
-**It is not shown to fix the case.** The machine had a load average of 110 to 200 on 32 cores. There the download reached only 2.5 to 3.4 MB/s of the link's 7.5, with and without the patch, which is below
-the ledger's growth. So no run reached the short sessions of the case. The probable reason is that an emulated stream may queue only 4 ms ahead (`emulation/delay_line.rs`), so late threads lose bandwidth.
-A quarter of the load on a quarter of the link overloaded the ledger, and showed nothing.
-
-| Before merging | Why |
+| Cause | Fix |
 |---|---|
-| Run the case on an idle machine | If the lag settles above 2 s, `compute_stage` must also subscribe once the lag stops falling |
-| `a_paused_validator_keeps_memory_bounded_everywhere` | It was not run |
-| `goodput_holds_when_validators_return_to_slow_links`, `test_catch_up_under_load.py` and `test_slow_catch_up.py` | They were not run. A subscribed validator's download now duplicates live traffic without pauses |
+| A session ended at its target, and the next started only after the last import. One late chunk stopped the download after three ranges, however short | It waits for a higher target while any range is in flight, and allows eight ranges within the bytes of three full ones |
+| The window grew to 128 chunks while it was unused. The only source without a backlog then got all requests of a range, and took up to 9 s for them, while the link was idle | The window grows only while it is used. A source's backlog includes what its queued requests will take. While the window is mostly unused, a chunk is repeated after four times the fastest source's latency. A member of the group that exceeds its target latency is bypassed |
+| The lag of the imports stayed above the 2 s at which a validator subscribes | It also subscribes at twice that, once the lag has not fallen for 8 s |
+| After the subscription the download still pursued the head, with the third of the link that the live traffic leaves. It went on for 14 s after the validator was current | The core names a final target, which also limits the last range. The session ends if the core commits a range first |
+| Five lost batches stopped the build of the stored blocks, because fetches pause during a download | After the final target nothing is downloaded and fetches resume, while the head advances |
+
+With only the first fix the case still failed: the validators caught up 4 s after the load's end.
+
+A chunk whose receipt names a later validator set was logged as wrong. It still ends the use of that source for the session, but is now logged as what it is.
+
+**Tests.** `steady_lag_ends_with_a_subscription_a_final_download_and_fetches`, the three in `catch_up/tests/pipelining.rs`, and three of `SourceSelector`.
+
+**What remains.** The last phase needs spare bandwidth: a gap of 3 s takes 3 s × load / (link − load), and a lane stores 768 batches. If that takes over about 9 s, the validator unsubscribes and tries again.
+On processors that other work saturates, the download of that case was slower than the ledger's growth.
+
+**Cost.** Near the head, an overdue chunk is downloaded twice sooner. While the two validators were subscribed, the p99 of the case rose from 0.8 s to 1.9 s, because the voters then send them batches too.

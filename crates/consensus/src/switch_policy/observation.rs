@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{ChainState, Committee, Height, ValidatorIndex};
+use kiravale_types::{ChainState, Committee, ValidatorIndex};
 
 use crate::dissemination::Environment;
 use crate::policy::MAX_OBSERVATION_WINDOW;
@@ -13,11 +13,7 @@ const LATE_SAMPLE_WEIGHT: u32 = 19;
 /// The lateness at which a window starts again: a stall of a few heartbeats stays below it.
 const MAX_LATENESS: u32 = 3 * LATE_SAMPLE_WEIGHT;
 
-pub(crate) struct Observation {
-    validators: Vec<ValidatorObservation>,
-    /// The committed height while a commit is expected, and since when both have held.
-    commit_wait: Option<(Height, Duration)>,
-}
+pub(crate) struct Observation(Vec<ValidatorObservation>);
 
 #[derive(Default, Clone, Copy)]
 struct ValidatorObservation {
@@ -27,19 +23,13 @@ struct ValidatorObservation {
 
 impl Observation {
     pub fn new(committee: &Committee) -> Self {
-        let validators = vec![ValidatorObservation::default(); committee.get_size()];
-        Self { validators, commit_wait: None }
+        Self(vec![ValidatorObservation::default(); committee.get_size()])
     }
 
     /// Takes one sample of every validator. It runs once per heartbeat.
-    pub fn sample_peers(&mut self, env: &Environment, height: Height, is_commit_expected: bool) {
-        let (now, stall_timeout) = (env.get_time(), env.config.parameters.stall_timeout);
-        let wait = self.commit_wait.filter(|wait| wait.0 == height).unwrap_or((height, now));
-        self.commit_wait = is_commit_expected.then_some(wait);
-        // No validator lags while nothing commits, however slow it is.
-        let is_ledger_stalled =
-            self.commit_wait.is_some_and(|(_, since)| since + stall_timeout < now);
-        for (peer, observation) in env.get_committee().iter_validators().zip(&mut self.validators) {
+    pub fn sample_peers(&mut self, env: &Environment) {
+        let stall_timeout = env.config.parameters.stall_timeout;
+        for (peer, observation) in env.get_committee().iter_validators().zip(&mut self.0) {
             let delay = env.peers.get_delay(peer);
             observation.lateness = if delay > stall_timeout / 2 {
                 observation.lateness + LATE_SAMPLE_WEIGHT
@@ -47,7 +37,6 @@ impl Observation {
                 observation.lateness.saturating_sub(1)
             };
             if delay > stall_timeout
-                || is_ledger_stalled
                 || observation.lateness > MAX_LATENESS
                 || !env.peers.is_voting(peer)
                 || env.peers.get_successor(peer).is_some()
@@ -61,7 +50,7 @@ impl Observation {
 
     /// Starts the window of `peer` again.
     pub fn restart_window(&mut self, peer: ValidatorIndex) {
-        self.validators[peer.as_usize()].kept_up_since = None;
+        self.0[peer.as_usize()].kept_up_since = None;
     }
 
     /// Returns how much longer `peer` must keep up.
@@ -78,7 +67,7 @@ impl Observation {
             MAX_OBSERVATION_WINDOW,
             env.now.wall,
         );
-        let since = self.validators[peer.as_usize()].kept_up_since.unwrap_or(env.get_time());
+        let since = self.0[peer.as_usize()].kept_up_since.unwrap_or(env.get_time());
         // The window starts after the validator's abort or flag, even if it never lagged.
         let flagged_at = record.conduct.flag.map(|flag| flag.timestamp).unwrap_or_default();
         let since_abort = env.now.wall.duration_since(backoff.get_raised_at().max(flagged_at));
@@ -91,6 +80,6 @@ impl Observation {
     }
 
     pub fn reindex(&mut self, indexes: &IndexMap) {
-        indexes.move_values(&mut self.validators, ValidatorObservation::default);
+        indexes.move_values(&mut self.0, ValidatorObservation::default);
     }
 }

@@ -84,11 +84,7 @@ impl Validator {
         let active_voters = env.get_committee().iter_validators().filter(is_active).collect();
         lanes.set_active_voters(env, active_voters);
         lanes.update_verification_role(env);
-        switch_policy.observation.sample_peers(
-            env,
-            chain.get_height(),
-            self.instance.is_commit_expected(),
-        );
+        switch_policy.observation.sample_peers(env);
         let is_report_due = self.heartbeat_timers.round_trips_at <= env.get_time();
         let leader = self.instance.get_summary().leader.unwrap_or(env.slack.leader);
         if is_report_due || leader != env.slack.leader {

@@ -93,7 +93,8 @@ impl SetDiscovery {
             }
             let next_key = self.read_unused_key();
             let is_in_set = |key: &SecretKey| self.committee.find_validator(&key.get_public_key());
-            if next_key.as_ref().and_then(is_in_set).is_some() {
+            // While the set has the current key, the next one is another member's and replaces nothing.
+            if own_index.is_none() && next_key.as_ref().and_then(is_in_set).is_some() {
                 return;
             }
             self.exchange.set_next_key(next_key.clone());

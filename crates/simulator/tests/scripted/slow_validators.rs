@@ -85,6 +85,29 @@ fn commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link()
     }
 }
 
+/// S2: in BFT mode such a cluster takes over 2 s for a commit.
+#[test]
+fn optimistic_mode_returns_while_all_disks_are_slow() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.observation_window = Parameters::default().observation_window;
+    };
+    run_with_seed(4, 0, edit_settings, |script| {
+        script.wait_for_optimistic_mode()?;
+        script.set_request_rate(5.0);
+        let nodes = script.list_nodes();
+        set_fsync_delay(script, &nodes, Duration::from_millis(400))?;
+        script.run_for(Duration::from_secs(5))?;
+        let epoch = script.read_state(0).epoch;
+        script.inject_abort(1);
+        let has_returned = script.try_run_until(Duration::from_secs(40), |script| {
+            let is_later = script.get_chain_state(0).is_some_and(|state| state.epoch > epoch);
+            is_later && script.get_sequencer(0).is_some()
+        })?;
+        assert!(has_returned, "optimistic mode does not return");
+        Ok(())
+    });
+}
+
 /// K69.
 #[test]
 #[should_panic(expected = "a request takes over")]
