@@ -33,7 +33,6 @@ def run_sdk_program(devnet: Devnet, program: str, *variables: str) -> str:
     return devnet.run_command("env", *variables, SDK_PYTHON, "-c", SDK_PRELUDE + program).strip()
 
 
-@mark_open_bug("K359")
 def test_more_than_128_open_clients_of_one_key_can_submit(new_devnet: Devnet) -> None:
     program = """
 clients = []
@@ -70,7 +69,6 @@ def run_slow_proxy(devnet: Devnet, validator: int, listener: socket.socket) -> N
                 threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
 
 
-@mark_open_bug("L15")
 def test_a_slow_handshake_extends_the_call_timeout(new_devnet: Devnet) -> None:
     """The handshake takes over 3 s, and the response over 24 s. Release 0.3.0 completes it."""
     devnet = new_devnet

@@ -19,7 +19,7 @@
 "expect 0, expect 1" are the same for a pipeline and for a new attempt, so no inference is right.
 
 **Fix.** `StreamRoutes` and the read markers are deleted. `Record::check_version_source` refuses an expected version above 0 unless the record has `after`,
-`version_observed`, or an earlier update in its batch, file or ordered client. `ordering/updates.rs` lists a call's predecessors when it starts, and the outcome is
+`version_observed`, or an earlier update in its batch, file or ordered client. [The admission](bug-k915-k916-k917-unstated-stream-updates.md) lists a call's predecessors when it starts, and the outcome is
 a function of their results. A chain only sends the update early. If it fails the update for a reason that this function does not have, the update is sent by itself.
 
 The gateway keeps no state about records (`submit_isolated`). Validators report the successor of a rejection only as "predecessor missing", so the client looks such ids up,

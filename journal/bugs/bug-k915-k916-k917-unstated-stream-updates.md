@@ -44,3 +44,15 @@ its own `after` has no entry. `mixed_pipelines.rs` mixes appends, wrong `after`s
 
 **Cost.** An expected version with an unrelated `after` now needs `version_observed`. An `after` that another client has submitted takes a look-up, and up to 1 s more if it is not recorded yet.
 After a failed update with an expected version, an append needs `version_observed`, also if the caller has read that error: the calls are those of a pipeline.
+
+The table has one stream's updates per second from the Python SDK, with 400 bytes each, against four local validators. The runs alternate, at load averages of 48 to 87 on 32 cores.
+The earlier SDK is a release build and this one has `opt-level = 1`, so they bound the cost and do not isolate it. This one took 126 to 142 µs of processor time per update in a batch, against 109 to 134.
+
+| Program | Before | After |
+|---|---|---|
+| One `submit_many` of 20,000 | 3,852; 7,351; 10,824 | 6,337; 7,402; 8,986 |
+| 20,000 separate calls with `after` | 2,691; 3,453; 3,526 | 2,719; 3,474; 3,077 |
+| 2,000 separate appends, which are linked again | 45; 43; 48 | 2,709; 4,114; 4,018 |
+
+**Scripts.** Two reproductions expected `PredecessorFailed` for an unrelated `after` (K934, K942); their copies expect the refusal, and still require that nothing is recorded.
+That of K833 sets `version_observed` on its first updates.

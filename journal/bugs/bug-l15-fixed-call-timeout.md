@@ -1,12 +1,13 @@
-# L15: a slow handshake no longer extends the call timeout (open)
+# L15: a slow handshake no longer extended the call timeout
 
 **Found by.** A model-made comparison with the tests of release 0.3.0.
 
-**Symptom.** At 2,500 bytes/s and a handshake of over 3 s, the read of a 60 kB entry never completes. The Python client of 0.3.0 completes it, and fails too if the handshake is fast.
+**Symptom.** At 2,500 bytes/s and a handshake of over 3 s, the read of a 60 kB entry never completed. The Python client of 0.3.0 completes it, and fails too if the handshake is fast.
 
-**Cause.** That client added three handshakes to the timeout of 20 s. The Rust client's `CALL_TIMEOUT` is extended only by responses of 4 KiB/s or more.
+**Cause.** That client added three handshakes to the timeout of 20 s. The Rust client's `CALL_TIMEOUT` was extended only by responses of 4 KiB/s or more.
 
-**Fix.** None was tried yet.
+**Fix.** A call's timeout again includes three times the last handshake with its server, each of at most 20 s.
 
-**Test.** `test_a_slow_handshake_extends_the_call_timeout` in `system_tests/test_validator_bugs.py` is the expected failure.
-At 200 and 400 bytes/s a TLS record can take over 20 s, and then the client of 0.3.0 failed too, so the test uses a higher rate.
+**Test.** `test_a_slow_handshake_extends_the_call_timeout` in `system_tests/test_validator_bugs.py`.
+
+**Cost.** A server that delays its handshake can hold a call for 80 s instead of 20. A link below 4 KiB/s with a fast handshake still carries no large response, as in 0.3.0.

@@ -393,3 +393,50 @@ impl hyper::body::Body for ResponseBody {
         Poll::Ready(frame)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures::future::{poll_fn, ready};
+    use hyper::body::Body as _;
+    use kiravale_types::fixtures::TestConsortium;
+    use tonic::codegen::Service;
+
+    use super::*;
+    use crate::Client;
+
+    #[tokio::test]
+    async fn calls_on_a_retired_channel_still_count_as_transfers() {
+        let fixture = TestConsortium::new(4, 1);
+        let (consortium, signer) =
+            (Consortium::new(fixture.genesis.clone()), fixture.client_keys[0].clone());
+        let client = Client::new(consortium, Arc::new(signer), ClientConfig::default()).unwrap();
+        let connection =
+            Connection::new(client.get_reader().pool.identity.clone(), ValidatorIndex(0));
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let service = hyper::service::service_fn(|_| {
+            ready(Ok::<_, Infallible>(Response::new("x".repeat(4 * MIN_TRANSFER_BYTES as usize))))
+        });
+        let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+        tokio::spawn(server.serve_connection(TokioIo::new(server_stream), service));
+        let handshake = Builder::new(TokioExecutor::new()).handshake(TokioIo::new(client_stream));
+        let (sender, driver) = handshake.await.unwrap();
+        tokio::spawn(driver);
+        let (server_key, now) =
+            (connection.get_server_key().unwrap(), Timestamp::read_system_clock());
+        let mut channel =
+            connection.build_channel(sender, server_key, &fixture.committee, now).await.unwrap();
+        *connection.channel.lock().await = Some(channel.clone());
+        let request = Request::get(get_origin()).body(Body::empty()).unwrap();
+        let mut body = channel.call(request).await.unwrap().into_body();
+
+        connection.retire_channel();
+        assert!(
+            connection.channel.lock().await.is_none()
+                && !connection.has_transferred_within(Duration::MAX)
+        );
+        while poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await.is_some() {}
+        assert!(connection.has_transferred_within(Duration::MAX));
+    }
+}

@@ -345,7 +345,9 @@ impl ValidatorClient {
         &self,
         send_call: impl FnOnce(Channel) -> F,
     ) -> Result<T, Error> {
-        self.call_channel_within(CALL_TIMEOUT, send_call).await
+        // The timeout depends on the duration of the handshake.
+        Box::pin(self.0.get_channel()).await?;
+        self.call_channel_within(self.compute_call_timeout(), send_call).await
     }
 
     pub(crate) async fn call_channel_within<
@@ -381,7 +383,12 @@ impl ValidatorClient {
         &self,
         call: impl Future<Output = tonic::Result<T>>,
     ) -> Result<T, Error> {
-        self.limit_call_within(CALL_TIMEOUT, call).await
+        self.limit_call_within(self.compute_call_timeout(), call).await
+    }
+
+    /// Adds three handshakes. A server that delays its own can at most quadruple the timeout.
+    fn compute_call_timeout(&self) -> Duration {
+        CALL_TIMEOUT + 3 * self.0.get_handshake_duration().min(CALL_TIMEOUT)
     }
 
     async fn limit_call_within<T>(

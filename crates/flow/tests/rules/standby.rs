@@ -193,3 +193,39 @@ fn admitted_requests_leave_a_validator_without_a_quorum_once_another_certifies()
     };
     assert_eq!((validator, submitter.get_request(tag).unwrap().index), (other, 0));
 }
+
+/// The first three streams stand for a send buffer: they take uploads, and deliver none.
+#[test]
+fn after_repeated_timeouts_a_backlog_is_not_uploaded_at_once() {
+    const DOCUMENT_BYTES: u64 = 200_000;
+    let (mut submitter, mut upload_counts) = (create_submitter(0, 7, 0), Vec::new());
+    (0..20).for_each(|index| submitter.push_request(Request { index, byte_count: DOCUMENT_BYTES }));
+    for time_ms in (0..60_000).step_by(10) {
+        let (now, mut upload_count) = (Duration::from_millis(time_ms), 0);
+        for action in submitter.poll_actions(now, Timestamp(0)) {
+            match action {
+                Action::OpenStream(validator) => submitter.handle_credit(validator, CREDIT, now),
+                Action::Send(validator, ClientMessage::Lookup { tag }) => {
+                    submitter.handle_reply(validator, tag, Reply::Rejected, now);
+                }
+                Action::Send(validator, ClientMessage::Request { .. }) => {
+                    upload_count += 1;
+                    match upload_counts.last_mut() {
+                        Some((last, last_ms, count))
+                            if *last == validator && time_ms < *last_ms + 200 =>
+                        {
+                            *count += 1
+                        }
+                        _ => upload_counts.push((validator, time_ms, 1)),
+                    }
+                }
+                _ => {}
+            }
+        }
+        if upload_count == 0 && upload_counts.len() > 3 {
+            break;
+        }
+    }
+    let counts = Vec::from_iter(upload_counts.iter().map(|it| it.2));
+    assert!(counts[0] == 20 && counts[3] < 3, "{upload_counts:?}");
+}

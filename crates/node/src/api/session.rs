@@ -39,6 +39,7 @@ pub(super) struct Session {
     source: Option<Source>,
     peer_reporter: PeerReporter,
     charged_call: Weak<Call>,
+    is_reported_idle: bool,
     /// It holds at most `open_count` decisions, and a credit before each.
     sender: NoticeSender,
     receiver: mpsc::UnboundedReceiver<Notice>,
@@ -168,6 +169,7 @@ impl Session {
             source,
             peer_reporter: PeerReporter::default(),
             charged_call: Weak::new(),
+            is_reported_idle: false,
             sender,
             receiver,
             open_count: 0,
@@ -213,6 +215,16 @@ impl Session {
 
     pub fn is_idle(&self) -> bool {
         self.open_count == 0
+    }
+
+    /// Tells its call whether it is idle, if that has changed.
+    pub fn report_idleness(&mut self) {
+        let is_idle = self.is_idle();
+        if std::mem::replace(&mut self.is_reported_idle, is_idle) != is_idle
+            && let Some(call) = self.charged_call.upgrade()
+        {
+            call.set_idle(is_idle);
+        }
     }
 
     pub fn submit_request(&mut self, tag: u64, bytes: Bytes) {

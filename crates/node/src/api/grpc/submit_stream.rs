@@ -57,6 +57,7 @@ impl SubmitStream {
     /// Returns `None` once the requests have ended and all are answered.
     async fn receive_notice(&mut self) -> Option<Notice> {
         loop {
+            self.session.report_idleness();
             let has_capacity = self.session.has_capacity();
             let message = match &mut self.requests {
                 None if self.session.is_idle() => return None,

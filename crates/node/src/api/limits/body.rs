@@ -110,6 +110,11 @@ impl Call {
         self.reserve_bytes(0).map(|()| self.update_usage(|usage| usage.is_paused = true))
     }
 
+    /// An idle stream of submissions does not keep its connection from being replaced.
+    pub fn set_idle(&self, is_idle: bool) {
+        self.update_usage(|usage| usage.idle_since = is_idle.then(Instant::now));
+    }
+
     pub(super) fn start_discarding(&self) {
         self.update_usage(|usage| usage.is_discarding = true);
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use kiravale_network::socket::MAX_ROUND_TRIP;
 use kiravale_proto::CONNECTION_WINDOW_BYTES;
@@ -18,6 +19,8 @@ use super::{
 
 /// About the task and the initial buffers of a call.
 const CALL_OVERHEAD_BYTES: usize = 16 << 10;
+/// A busy client has a shorter break between its requests, and so keeps its connection.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
 
 pub(in crate::api) struct Connection {
     pub(super) table: Arc<ConnectionTable>,
@@ -71,6 +74,8 @@ pub(super) struct CallUsage {
     pub is_paused: bool,
     /// Whether the rest of its body is being discarded.
     pub is_discarding: bool,
+    /// Since when a stream of submissions has had no request without an outcome.
+    pub idle_since: Option<Instant>,
 }
 
 impl Connection {
@@ -223,6 +228,14 @@ impl ConnectionState {
 
     pub fn has_call(&self, id: OwnerId) -> bool {
         self.iter_calls().any(|call| call.owner.id == id)
+    }
+
+    /// Returns since when the owner `id` has not used it, apart from holding idle streams of submissions.
+    pub fn find_idle_time(&self, id: OwnerId) -> Option<Instant> {
+        let mut calls = self.iter_calls().filter(|call| call.owner.id == id);
+        calls.try_fold(self.active_at, |time, call| {
+            Some(time.max(call.usage.idle_since.filter(|it| it.elapsed() >= MIN_IDLE_DURATION)?))
+        })
     }
 
     pub fn count_bytes(&self, id: OwnerId) -> usize {

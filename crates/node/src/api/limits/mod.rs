@@ -47,8 +47,8 @@ use crate::common::process_limits::get_open_file_limit;
 const MAX_AUTHENTICATED_COUNT: usize = 8192;
 /// All member systems can connect at once.
 pub(super) const MAX_UNAUTHENTICATED_COUNT: usize = 2048;
-/// The most connections that one key may open. A further one replaces one on which the key has no
-/// call, or is refused.
+/// The most connections that one key may open. A further one replaces one that the key does not
+/// use, or is refused.
 pub(super) const MAX_KEY_CONNECTION_COUNT: usize = 32;
 pub(super) const MAX_KEY_BYTES: usize = 64 << 20;
 /// Without a token there are only health checks and the OpenAPI document.
@@ -188,13 +188,13 @@ impl TableState {
         self.owners.retain(|_, owner| Arc::strong_count(owner) > 1);
     }
 
-    /// Releases a slot of `id` on which it has no call: one that other keys use, or else the longest
-    /// idle one. Returns whether it had one.
+    /// Releases a slot that `id` does not use, and returns whether it had one. It prefers one without a call
+    /// of `id`, then one that other keys use, and then the longest idle one.
     fn release_unused_slot(&mut self, id: OwnerId) -> bool {
         let unused = self.iter_connections().filter_map(|connection| {
             let state = connection.state.lock();
-            let is_unused = state.owner.id == id && !state.has_call(id);
-            is_unused.then(|| ((state.calls.is_empty(), state.active_at), connection.clone()))
+            let idle_since = state.find_idle_time(id).filter(|_| state.owner.id == id)?;
+            Some(((state.has_call(id), state.calls.is_empty(), idle_since), connection.clone()))
         });
         let Some((_, connection)) = unused.min_by_key(|it| it.0) else { return false };
         self.evict_owner(&connection, id, "its key has opened another connection");

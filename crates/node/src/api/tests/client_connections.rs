@@ -290,16 +290,31 @@ async fn concurrent_reads_may_together_outlast_the_call_timeout() {
 #[tokio::test]
 async fn client_that_exceeds_the_connection_limit_of_its_key_names_that_cause() {
     let cluster = Cluster::start().await;
-    let clients: Vec<_> = (0..=4 * MAX_KEY_CONNECTION_COUNT)
-        .map(|_| cluster.create_client_without_timeout(0))
-        .collect();
+    let clients: Vec<_> =
+        (0..=MAX_KEY_CONNECTION_COUNT).map(|_| cluster.create_client_without_timeout(0)).collect();
+    cluster.is_stalled.store(true, Ordering::Relaxed);
+    let mut submissions = Vec::new();
     for client in &clients[1..] {
-        cluster.submit_records(client, 1).await;
+        submissions.push(client.start_submission(build_record(0)).await.unwrap());
+        wait_until(|| cluster.get_lane_request_counts().iter().sum::<usize>() >= submissions.len())
+            .await;
     }
     let _submission = clients[0].start_submission(build_record(0)).await.unwrap();
     wait_until(|| clients[0].get_last_failure().is_some()).await;
     let message = clients[0].get_last_failure().unwrap().to_string();
     assert!(message.contains("already has 32 connections"), "{message}");
+}
+
+/// K359.
+#[tokio::test]
+async fn idle_clients_of_one_key_leave_connections_for_further_ones() {
+    let cluster = Cluster::start().await;
+    let clients = Vec::from_iter(
+        (0..5 * MAX_KEY_CONNECTION_COUNT).map(|_| cluster.create_client_without_timeout(0)),
+    );
+    for client in clients.iter().chain(&clients[..1]) {
+        cluster.submit_records(client, 1).await;
+    }
 }
 
 #[tokio::test]
