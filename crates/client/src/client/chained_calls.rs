@@ -115,7 +115,8 @@ impl Client {
             };
             // The caller may have dropped its submission.
             let _ = caller.send(outcome.clone());
-            let has_diverged = outcome.is_ok() && !rows.await_bases().await;
+            // A row that has failed early must not let a later competitor overtake the rows before it.
+            let has_diverged = !rows.await_results().await && outcome.is_ok();
             result_sender.publish_outcome(&outcome, has_diverged.then_some(&Refusal::Diverged));
             drop(permit);
         });

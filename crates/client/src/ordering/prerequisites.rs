@@ -38,10 +38,7 @@ impl Prerequisites {
         for outcome in self.earlier_outcomes {
             _ = outcome.await;
         }
-        for competitor in &self.rows.competitors {
-            competitor.result.clone().await;
-        }
-        self.rows.await_bases().await
+        self.rows.await_results().await
     }
 
     /// Adds those of `rows` that are no entries of `chain`.
@@ -67,13 +64,15 @@ impl RowPredecessors {
         rows
     }
 
-    /// Returns whether the ledger holds the content of each row that this one builds on.
-    pub async fn await_bases(&self) -> bool {
-        for base in &self.bases {
-            if !matches!(base.result.clone().await, UpdateResult::Recorded(_)) {
-                return false;
-            }
+    /// Waits for all of them, and returns whether the ledger holds the content of each base.
+    pub async fn await_results(&self) -> bool {
+        for competitor in &self.competitors {
+            competitor.result.clone().await;
         }
-        true
+        let mut has_bases = true;
+        for base in &self.bases {
+            has_bases &= matches!(base.result.clone().await, UpdateResult::Recorded(_));
+        }
+        has_bases
     }
 }
