@@ -149,6 +149,10 @@ def test_a_gateway_takes_documents_and_keeps_encoded_paths(gateway_proxies: list
         positions = sorted(set(pool.map(submit_document, range(12))))
     assert len(positions) == 3
     for proxy in gateway_proxies:
-        records = proxy.read_route("/v1/trades/LC%2F%2F..%2F7%3F")["records"]
-        assert [record["position"] for record in records] == positions
+        # With their certificates, the three documents exceed one page.
+        route = "/v1/trades/LC%2F%2F..%2F7%3F"
+        first = proxy.read_route(route)
+        second = proxy.read_route(f"{route}?start_position={first['next_position']}")
+        assert (first["has_more"], second["has_more"]) == (True, False)
+        assert [record["position"] for record in first["records"] + second["records"]] == positions
         assert proxy.call_route("/v1/records", DOCUMENT, "POST", authorization="")[0] == 401
