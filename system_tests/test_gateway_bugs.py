@@ -224,3 +224,12 @@ def test_an_event_has_no_unicode_line_separator(devnet: Devnet) -> None:
     assert len(data.splitlines()) == 1, f"the event's data is {data!r}"
     rows = devnet.run_command("kiravale", "export", "--format=jsonl")
     assert "a\u2028b\x85c" in [json.loads(row)["payload"] for row in rows.splitlines()]
+
+
+def test_a_timeout_names_an_exhausted_quota(new_devnet: Devnet) -> None:
+    quota = "--refill-mb-per-day 0 --capacity-mb 0"
+    new_devnet.pass_proposal(f"propose set-quota --member member-3 {quota}", [0, 1, 2])
+    with Gateway(
+        new_devnet, f"--key={new_devnet.path}/keys/client-3.key", "--timeout-s=3"
+    ) as gateway:
+        wait_until(lambda: "QuotaExhausted" in gateway.submit_record("L33", 504)["message"])

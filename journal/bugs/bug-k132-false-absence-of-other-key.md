@@ -22,7 +22,8 @@ The absence of a governance entry is not evidence either.
 
 **A withheld member proof.** A validator that withheld the proof of the reader's key got a query by key, whose denial is true, and so no evidence. `Reader::resolve_member` now
 gets that proof from any validator before the look-up, so every query names the member. The liar can then answer truly, sign a refutable denial, or stay silent.
-A key without a member costs f + 1 more small calls per look-up, unless it is in the genesis file.
+That a key has no member counts only after a linearizable read, because f validators that lag behind its registration would confirm the liar. With `allow_stale` they still can.
+A key without a member so costs a quorum and f + 1 more small calls per look-up, unless it is in the genesis file.
 
 `test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence` in `clients/python/tests/test_evidence.py` fails without that fix. It replaces an expected failure of the
 same name, whose honest validators sent nothing, not even the proof, until the liar had a look-up by key. Such a denial cannot be evidence without framing honest validators.

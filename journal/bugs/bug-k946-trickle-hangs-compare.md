@@ -11,3 +11,6 @@
 **Test.** `test_every_read_returns_the_true_result[TricklingServer]`. It fails without the fix.
 
 **Cost.** Up to f honest validators behind much slower links than the others need a higher `--timeout-s`, or `--validator`.
+
+**Limit.** It is per response, so a validator can still take nearly `--timeout-s` for each full range. A limit of the whole scan would cut off an honest validator behind a slow link,
+which the reader cannot tell from that.

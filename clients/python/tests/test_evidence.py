@@ -204,8 +204,9 @@ def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> Non
         assert found_evidence
 
 
+@pytest.mark.parametrize("has_lagging_validator", [False, True])
 def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
-    tmp_path: Path,
+    tmp_path: Path, has_lagging_validator: bool
 ) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
     with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
@@ -214,8 +215,19 @@ def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
         devnet.inject_faults(0, {"sends_false_replies": True})
 
         async def withhold_member_proof(call: Call, response: Any) -> None:
-            if (call.validator_index, call.method) == (0, "GetMemberProof"):
+            if call.method == "GetMemberProof" and call.validator_index <= int(is_lagging()):
                 response.Clear()
+
+        def is_lagging() -> bool:
+            """Before a linearizable read, validator 1 lacks the key, and the later ones fail."""
+            return (
+                has_lagging_validator and not proxy.list_calls("GetLatestHead") and not has_denial()
+            )
+
+        def is_reset(call: Call) -> bool:
+            if call.method == "GetMemberProof":
+                return call.validator_index > 1 and is_lagging()
+            return call.method == "GetOutcome" and call.validator_index > 0 and not has_denial()
 
         def has_denial() -> bool:
             responses = (it for call in proxy.list_calls("GetOutcome") for it in call.responses)
@@ -227,11 +239,7 @@ def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
 
         wait_until(is_fault_active)
         proxy.alter_response = withhold_member_proof
-        proxy.reset_calls(
-            lambda call: (
-                call.method == "GetOutcome" and call.validator_index > 0 and not has_denial()
-            )
-        )
+        proxy.reset_calls(is_reset)
         found_evidence: list[Evidence] = []
         config = ClientConfig(
             home_member="member-0", response_timeout_s=TIMEOUT_S, on_evidence=found_evidence.append

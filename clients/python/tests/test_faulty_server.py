@@ -5,10 +5,13 @@ it prints with an honest one, within its own timeout and in bounded memory. A si
 evidence, and no evidence may accuse another validator.
 """
 
+import asyncio
 import json
 import re
+import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -22,7 +25,7 @@ import faulty_server
 import single_read
 from devnet import REPOSITORY, TIMEOUT_S, Devnet, wait_until
 from faulty_server import FAULTY_VALIDATOR, ForgingServer, HonestServer, OldState
-from interceptor import Interceptor
+from interceptor import Call, Interceptor
 from kiravale import (
     AsyncClient,
     Client,
@@ -312,7 +315,59 @@ def test_every_read_returns_the_true_result(
     ledger: Ledger, server_type: type[HonestServer]
 ) -> None:
     ledger.set_false_history(server_type is ForgingServer)
-    # With these two, the readers mostly wait.
+    # With these two, the readers mostly wait. A validator keeps 32 connections of their one key,
+    # and a command can have two.
     is_slow = server_type in [faulty_server.TricklingServer, faulty_server.WithholdingServer]
-    run_cases(lambda name: ledger.check_case(server_type, name), 32 if is_slow else 8)
+    run_cases(lambda name: ledger.check_case(server_type, name), 15 if is_slow else 8)
     assert [it["validator"] for it in ledger.list_convictions()] == [FAULTY_VALIDATOR]
+
+
+@pytest.mark.parametrize(
+    ("method", "failing_validators"), [("get_latest_head", [1]), ("get_timeline", [1, 2, 3])]
+)
+def test_a_trickle_does_not_hold_a_read_whose_other_calls_have_failed(
+    ledger: Ledger, method: str, failing_validators: list[int]
+) -> None:
+    """Honest validators fail their first call of the read, as if they had just restarted."""
+
+    def is_first_call(call: Call) -> bool:
+        calls = server.list_calls(method.title().replace("_", ""))
+        first_call = next((it for it in calls if it.validator_index == call.validator_index), None)
+        return call.validator_index in failing_validators and call is first_call
+
+    ledger.set_false_history(False)
+    with faulty_server.TricklingServer(ledger.devnet, ledger.old_state) as server:
+        server.reset_calls(is_first_call)
+        output = subprocess.check_output(
+            [ledger.environment["RUST_DRIVER"], method],
+            env=ledger.environment | {"KIRAVALE_GENESIS": str(server.genesis_path)},
+            text=True,
+            timeout=TIMEOUT_S,
+        )
+    assert output == ledger.expected_outputs[f"Rust {method}"]
+
+
+def test_a_suspended_comparison_blames_no_validator(ledger: Ledger) -> None:
+    timeout_s, held_validators, is_released = 10, set[int](), threading.Event()
+
+    async def hold_range(call: Call, _: object) -> None:
+        if call.method == "ReadRange" and call.requests[0].max_count:
+            held_validators.add(call.validator_index)
+            await asyncio.to_thread(is_released.wait, TIMEOUT_S)
+
+    ledger.set_false_history(False)
+    with Interceptor(ledger.devnet) as proxy:
+        proxy.alter_response = hold_range
+        options = [f"--genesis={proxy.genesis_path}", f"--timeout-s={timeout_s}"]
+        with subprocess.Popen(
+            ["kiravale", "audit", "compare", *options],
+            cwd=proxy.genesis_path.parent,
+            env=ledger.environment,
+        ) as process:
+            wait_until(lambda: len(held_validators) == 4)
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(timeout_s + 1)
+            process.send_signal(signal.SIGCONT)
+            time.sleep(1)
+            is_released.set()
+            assert process.wait(TIMEOUT_S) == 0

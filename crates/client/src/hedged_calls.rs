@@ -21,14 +21,19 @@ use crate::{Error, ValidatorClient};
 
 /// A transfer is hedged once in this many intervals of `response_timeout`, first after half as many.
 const TRANSFER_HEDGE_INTERVAL_COUNT: u32 = 8;
+/// During a transfer, the validators that were unavailable are called once in this many intervals.
+const REPEAT_INTERVAL_COUNT: u32 = 4;
 
-/// Yields at most one result per validator.
+/// Yields at most one error and one success per validator. One that was unavailable is called again while
+/// a transfer is running, because that can last for minutes, and need not be honest.
 pub(crate) struct HedgedCalls<'a, R, F> {
     pool: &'a ConnectionPool,
     read: R,
-    /// The validators that have neither a call nor a result.
+    /// The validators to call next.
     queue: VecDeque<ValidatorIndex>,
     calls: Vec<Call<F>>,
+    /// The validators whose only result is [`Error::Unavailable`].
+    failed_validators: Vec<ValidatorIndex>,
     /// To servers with unknown keys. A later set ends the read, which then waits for no silent validator.
     set_queries: FuturesUnordered<BoxFuture<'static, Result<(), Error>>>,
     started_at: Instant,
@@ -43,6 +48,8 @@ struct Call<F> {
     client: ValidatorClient,
     future: Pin<Box<F>>,
     progress: Progress,
+    /// Whether its validator has yielded an error.
+    is_repeated: bool,
     /// If its connection may have been dead before the read began, the time from which silence shows that.
     silence_deadline: Option<Instant>,
 }
@@ -57,6 +64,7 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
             read,
             queue,
             calls: Vec::new(),
+            failed_validators: Vec::new(),
             set_queries: FuturesUnordered::new(),
             started_at,
             interval: pool.identity.config.response_timeout,
@@ -71,8 +79,10 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
         &mut self,
         needed_count: usize,
     ) -> Option<(F::Output, ValidatorClient)> {
-        self.start_calls(needed_count.saturating_sub(self.calls.len()));
-        while !self.calls.is_empty() {
+        let call_count = self.calls.iter().filter(|call| !call.is_repeated).count();
+        self.start_calls(needed_count.saturating_sub(call_count));
+        while self.has_first_call() {
+            self.start_calls(usize::from(self.calls.is_empty()));
             let next_result = poll_fn(|context| {
                 while let Poll::Ready(Some(_)) = self.set_queries.poll_next_unpin(context) {}
                 for index in 0..self.calls.len() {
@@ -91,12 +101,34 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
                     if result.as_ref().is_err_and(Error::is_unknown_server_key) {
                         self.set_queries.push(run_set_query(client.clone()).boxed());
                     }
-                    return Some((result, client));
+                    if self.record_result(client.get_validator(), result.as_ref().err()) {
+                        return Some((result, client));
+                    }
                 }
                 Err(_) => self.hedge_calls(needed_count),
             }
         }
         None
+    }
+
+    /// Returns whether a validator has yet to give its first result.
+    fn has_first_call(&self) -> bool {
+        self.calls.iter().any(|call| !call.is_repeated)
+            || self.queue.iter().any(|validator| !self.failed_validators.contains(validator))
+    }
+
+    /// Returns whether to yield the result, which a repeated failure is not.
+    fn record_result(&mut self, validator: ValidatorIndex, error: Option<&Error>) -> bool {
+        let has_failed = self.failed_validators.contains(&validator);
+        self.failed_validators.retain(|&it| it != validator);
+        if error.is_some_and(|it| matches!(it, Error::Unavailable { .. }) && !it.is_over_budget()) {
+            self.failed_validators.push(validator);
+        }
+        // A hedge that has failed tells nothing about the transfer, so the next one does not wait.
+        if error.is_some() && self.interval_count >= TRANSFER_HEDGE_INTERVAL_COUNT / 2 {
+            self.next_hedge_interval = self.interval_count;
+        }
+        !has_failed || error.is_none()
     }
 
     pub fn start_calls(&mut self, count: usize) {
@@ -110,7 +142,8 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
                 client.0.retire_silent_channel(self.started_at);
             }
             let (future, progress) = (Box::pin((self.read)(client.clone())), Progress::default());
-            self.calls.push(Call { client, future, progress, silence_deadline });
+            let is_repeated = self.failed_validators.contains(&validator);
+            self.calls.push(Call { client, future, progress, is_repeated, silence_deadline });
         }
     }
 
@@ -148,6 +181,19 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
             self.queue.extend(dead_calls.map(|call| call.client.get_validator()));
         }
         self.start_calls(hedge_count);
+        if transfer_count > 0 && self.interval_count.is_multiple_of(REPEAT_INTERVAL_COUNT) {
+            self.repeat_failed_calls();
+        }
+    }
+
+    /// It does nothing while a validator is left that has had no call.
+    fn repeat_failed_calls(&mut self) {
+        if self.queue.is_empty() {
+            let is_running =
+                |it: &_| self.calls.iter().any(|call| call.client.get_validator() == *it);
+            self.queue.extend(self.failed_validators.iter().filter(|it| !is_running(it)));
+            self.start_calls(self.queue.len());
+        }
     }
 
     /// Keeps the `needed_count` most advanced transfers, and those that are faster than one of them.

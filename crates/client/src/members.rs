@@ -1,6 +1,7 @@
 //! The member of a key. One validator's proof suffices, and the answer never changes (G6).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -192,7 +193,7 @@ impl Reader {
     /// Makes the consortium know the member of `key`, if it has one. A look-up can then name it to every
     /// validator, whereas one that withholds the proof could sign a true denial by key alone.
     pub(crate) async fn resolve_member(
-        &self,
+        self: &Arc<Self>,
         key: PublicKey,
         has_retries: bool,
     ) -> Result<(), Error> {
@@ -202,7 +203,10 @@ impl Reader {
         }
         let read = |client: ValidatorClient| async move { client.fetch_member(key, true).await };
         match has_retries {
-            true => self.read_until_proven(read, Option::is_some).await.map(drop),
+            true => self
+                .confirm_absence(|| self.query_member(key, Height(0)), Option::is_none)
+                .await
+                .map(drop),
             false => self.call_until_proven(read, Option::is_some).await.map(drop),
         }
     }

@@ -348,10 +348,11 @@ impl MemberReader<'_> {
         &self,
         response: impl Future<Output = Result<EntryRange, Error>>,
     ) -> Result<EntryRange, Error> {
-        let (started_at, mut response) = (Instant::now(), pin!(response));
+        let (mut duration, mut response) = (Duration::ZERO, pin!(response));
         loop {
             let result = tokio::time::timeout(RESPONSE_CHECK_INTERVAL, &mut response).await;
-            let duration = started_at.elapsed();
+            // Elapsed time would include a suspension of this process.
+            duration += RESPONSE_CHECK_INTERVAL;
             match (result, self.response_waits.record_wait(self.validator, duration)) {
                 (Ok(result), _) => return result,
                 (Err(_), true) => {}
