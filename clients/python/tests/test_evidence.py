@@ -196,7 +196,11 @@ def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> Non
         with Client(devnet.read_consortium(), devnet.register_key(tmp_path / "a.key")) as client:
             client.submit(record, TIMEOUT_S)
         reader_key = devnet.read_signer().public_key
-        deny_lookups(devnet, proxy, record, lambda query: query.client == reader_key)
+        denials = deny_lookups(devnet, proxy, record, lambda query: query.client == reader_key)
+        # A reader prefers the validators that have answered first, which need not include the liar.
+        proxy.reset_calls(
+            lambda call: call.method == "GetOutcome" and call.validator_index > 0 and not denials
+        )
         found_evidence: list[Evidence] = []
         with proxy.open_client(ClientConfig(on_evidence=found_evidence.append)) as client:
             client.get_latest_head(TIMEOUT_S)
