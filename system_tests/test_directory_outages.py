@@ -246,3 +246,12 @@ def test_validator_whose_log_is_gone_rejoins_at_its_restart(devnet: Devnet) -> N
         check_recovery(devnet, entry)
         with devnet.pause_validators(1):
             devnet.submit_record("LC-1", "needs the vote of validator 3")
+
+
+def test_segments_that_are_deleted_before_their_first_sync_are_recorded(devnet: Devnet) -> None:
+    entry, path = devnet.submit_record("LC-1", "issued")["entry"], devnet.get_data_directory(3)
+    with devnet.pause_validators(3):
+        shutil.rmtree(path / "ledger/segments")
+    wait_until((path / "damage.json").exists)
+    check_recovery(devnet, entry)
+    assert "segments" in (path / "damage.json").read_text()

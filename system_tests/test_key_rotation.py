@@ -240,3 +240,36 @@ def test_a_restored_replica_starts_after_the_loss_of_its_random_secret(new_devne
     pattern = "following the ledger|belong to another key"
     with devnet.start_command(pattern, "run", "--data-directory=replica") as match:
         assert match[0] == "following the ledger"
+
+
+def test_each_rotation_finds_its_checkpoint_equal_to_a_replay(new_devnet: Devnet) -> None:
+    """The checkpoints follow streams, a quota, a reassignment, a Rejoin and earlier rotations."""
+    devnet, prefix = new_devnet, ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')
+    path = devnet.stop_devnet_validator(3)
+    (path / "faults.json").write_text('{"checkpoint_interval_bytes": 1000}')
+    shutil.rmtree(path / "vote-log")
+    (path / "last-vote-log.json").unlink(missing_ok=True)
+    submit = "kiravale submit --kind shipment_handoff --trade-id BL-1 --payload x --stream title"
+    log_path = devnet.working_directory / "validator.log"
+
+    def wait_for_replacements(count: int) -> None:
+        text = "authenticated the ledger's files"
+        wait_until(
+            lambda: log_path.read_text().count(text) == count or (path / "damage.json").exists()
+        )
+
+    with devnet.run_validator(3, prefix):
+        devnet.wait_until_voting(3)
+        devnet.run_script(f"{submit} --expected-version 0; {submit} --expected-version 1")
+        stream_id = devnet.run_json_command("stream", "title")["stream_id"]
+        actions = [
+            "set-quota --capacity-mb 900 --refill-mb-per-day 50",
+            f"reassign-stream {stream_id} --writers member-2",
+            "set-quota --capacity-mb 500 --refill-mb-per-day 50 --member member-1",
+        ]
+        for count, action in enumerate(actions, 1):
+            devnet.pass_proposal(f"propose {action}", [0, 1, 2])
+            rotate_key(devnet, 3)
+            wait_for_replacements(count)
+            assert not (path / "damage.json").exists()
+    assert (path / "ledger/index/checkpoint").stat().st_size > 0

@@ -154,12 +154,14 @@ def test_links_follow_the_activated_protocol_and_not_their_path(cluster: Cluster
     cluster.wait_for_upgrade(MEMBERS[:-1])
     cluster.run_command("kiravale", "backup", cluster.get_directory_option(0), "--output=backup")
     options = ["--data-directory=refused", f"--key={cluster.get_data_directory(0)}/validator.key"]
-    for arguments in [
-        ["restore", "--backup=backup", *options],
-        ["audit", "verify", "backup"],
-        ["get", "--position=0", "--from=backup"],
-    ]:
-        assert "has blocks of protocol" in cluster.run_failing_command(*arguments)
+    cluster.run_script("cp -a backup unmarked; rm unmarked/ledger/format")
+    for name, cause in [("backup", "has blocks of protocol"), ("unmarked", "inputs_digest")]:
+        for arguments in [
+            ["restore", f"--backup={name}", *options],
+            ["audit", "verify", name],
+            ["get", "--position=0", f"--from={name}"],
+        ]:
+            assert cause in cluster.run_failing_command(*arguments)
     cluster.restore_lost_disk(0, staged_path)
     cluster.stop_validator(1)
     output = cluster.run_command(

@@ -18,3 +18,6 @@ which failed without the findings of `format` and of the vote log.
 
 **A deleted vote log** is now told from a restore by [`last-vote-log.json`](bug-k929-hidden-substitute-completes-rotation.md), which `restore` removes. It is recorded at once if the directory is that of the last vote.
 Otherwise that directory may yet return, so it is recorded at the next vote, and not at all on a mount point from before the last vote. See `test_a_start_reports_a_deleted_vote_log` and `missing_log_is_a_finding_unless_it_returns_or_is_only_unmounted`. An editor who also deletes that file leaves only the Rejoin entry.
+
+**A directory that is deleted under a running validator** left no record if none of its blocks had been synced, as a model-made test showed. The guard that releases the deleted directory now records it
+(`test_segments_that_are_deleted_before_their_first_sync_are_recorded`).

@@ -13,5 +13,5 @@ the tail copy at once. A wrong checksum, a missing unsynced record and a repeate
 
 **Cost.** One more sync per index build, and a few certificate verifications per start.
 
-**A head slot with a wrong checksum** is now reported if no reboot has followed the last start, which `directory-history.json` states for that device and inode. A kill tears no write of one page.
+**A head slot with a wrong checksum** is now reported if no reboot has followed the last start, which `last-ledger.json` states for that device and inode. A kill tears no write of one page.
 See `start_without_a_reboot_reports_a_head_slot_with_a_wrong_checksum` and `test_a_start_reports_a_last_certificate_with_a_wrong_checksum`. After a reboot, and for a certificate of over 4 KiB, a crash leaves the same bytes.

@@ -6,7 +6,7 @@
 
 **Cause.** The manifest on the volume still said that the ledger was closed. A start also took that for a confirmed end.
 
-**Fix.** `directory-history.json` marks the directories of the last recovery. An earlier one has an unknown end, until a quorum has confirmed its head. A copy is not in that history, so a deliberate move is unaffected.
+**Fix.** `last-ledger.json` names the directory of the last recovery. Any other in `directory-history.json` has an unknown end, until a quorum has confirmed its head. A copy is not in that history, so a deliberate move is unaffected. A first version put that mark in the history itself, where even a refused start of release 0.4.0 removed it.
 
 **Test.** `test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end`.
 

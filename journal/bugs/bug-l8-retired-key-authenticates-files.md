@@ -31,7 +31,7 @@ A start no longer tries an unapproved next key.
 
 `rotation_of_all_keys_rebuilds_nothing_and_leaves_no_file_of_a_retired_key` runs on real processes. Each write, fsync and rename fails in turn in
 `rotation_replaces_the_secret_and_keeps_the_log_after_a_crash_at_any_step` and `replacement_that_ends_at_any_step_loses_nothing_and_is_no_finding`.
-See also `request_index_that_the_retired_key_has_forged_is_rebuilt`, the same for `registry` and `stream_state`, and `secret_file_that_only_an_unapproved_next_key_wraps_is_not_used`.
+See also `request_index_that_the_retired_key_has_forged_is_rebuilt`, the same for `registry` and `stream_state`, `test_each_rotation_finds_its_checkpoint_equal_to_a_replay`, and `secret_file_that_only_an_unapproved_next_key_wraps_is_not_used`.
 
 ## Cost
 

@@ -15,8 +15,8 @@ use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
 use kiravale_ledger::{
-    DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory, SEGMENT_DIRECTORY, VoteLog,
-    VoteTracker, read_from_device,
+    DamageLog, DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory,
+    SEGMENT_DIRECTORY, VoteLog, VoteTracker, read_from_device,
 };
 use kiravale_types::Digest;
 use kiravale_types::encoding::format_json;
@@ -32,6 +32,8 @@ use crate::common::clock::read_boot_id;
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
 /// cause a wait or the recovery that a restart would perform, or cause or hide a report.
 pub(crate) const HISTORY_FILE: &str = "directory-history.json";
+/// Names the ledger directory of the last recovery. Release 0.4.0 would drop that from [`HISTORY_FILE`].
+const LAST_LEDGER_FILE: &str = "last-ledger.json";
 const MAX_HISTORY_LENGTH: usize = 256;
 const MAX_HISTORY_BYTES: u64 = 1 << 20;
 const OUTAGE_ADVICE: &str = "the validator writes nothing, and resumes when it is back; if it is \
@@ -70,12 +72,17 @@ struct FirstUse {
     id: DirectoryId,
     /// The result of [`find_last_write`] before that use.
     last_write: Option<SystemTime>,
-    /// The result of [`compute_mount_id`] at the last recovery, if that has used the directory.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    last_mount_id: Option<u64>,
 }
 
-/// What [`HISTORY_FILE`] states about the present `ledger/` of a data directory.
+/// The content of [`LAST_LEDGER_FILE`].
+#[derive(Debug, Serialize, Deserialize)]
+struct LastLedger {
+    id: DirectoryId,
+    /// The result of [`compute_mount_id`] at that recovery.
+    mount_id: u64,
+}
+
+/// What [`LAST_LEDGER_FILE`] states about the present `ledger/` of a data directory.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LedgerUse {
     /// The last recovery has used it, and no reboot has followed. So no power loss has dropped a write.
@@ -103,17 +110,30 @@ impl DirectoryGuard {
     pub fn guard_recovery<T>(
         &self,
         disk: &Disk,
+        damage_log: &DamageLog,
         open_files: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        self.release_replaced_directories()?;
+        let deleted_paths = self.release_replaced_directories()?;
         self.bind_directories(disk)?;
+        // Without unsynced blocks, the recovery itself would see only what a power loss leaves.
+        deleted_paths.iter().for_each(|path| damage_log.record_file(path));
         let files = open_files()?;
         // The recovery has created the missing ones.
-        self.bind_and_record(disk, true)?;
+        self.bind_directories(disk)?;
+        if let Err(error) = self.store_last_ledger(disk) {
+            tracing::warn!(%error, "cannot write {LAST_LEDGER_FILE}");
+        }
         Ok(files)
     }
 
-    fn release_replaced_directories(&self) -> Result<()> {
+    fn store_last_ledger(&self, disk: &Disk) -> io::Result<()> {
+        let path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
+        let last = LastLedger { id: read_directory_id(&path)?, mount_id: compute_mount_id(&path)? };
+        self.hint_files.store_file(disk, LAST_LEDGER_FILE, format_json(&last))
+    }
+
+    /// Returns the paths of the released directories that were deleted, and have no replacement.
+    fn release_replaced_directories(&self) -> Result<Vec<PathBuf>> {
         let mut directories = self.directories.lock();
         let (kept, replaced): (Vec<_>, Vec<_>) =
             directories.iter().cloned().partition(|it| it.pin.check_identity().is_ok());
@@ -150,7 +170,9 @@ impl DirectoryGuard {
             );
         }
         *directories = kept;
-        Ok(())
+        let deleted =
+            replaced.iter().filter(|it| it.pin.is_deleted() && !it.pin.get_path().exists());
+        Ok(deleted.map(|it| it.pin.get_path().to_owned()).collect())
     }
 
     /// Returns whether the paths of `replaced` now name directories that a process had used before
@@ -173,11 +195,6 @@ impl DirectoryGuard {
 
     /// Also binds `disk` to the state directories that were created since the last call.
     pub fn bind_directories(&self, disk: &Disk) -> io::Result<()> {
-        self.bind_and_record(disk, false)
-    }
-
-    /// With `is_recovered`, the history also marks the bound directories as the last ones in use.
-    fn bind_and_record(&self, disk: &Disk, is_recovered: bool) -> io::Result<()> {
         let mut directories = self.directories.lock();
         let ledger_path = self.data_path.join(DataDirectory::LEDGER_DIRECTORY);
         let history_path = self.data_path.join(HISTORY_FILE);
@@ -196,7 +213,7 @@ impl DirectoryGuard {
                 if index == history.len() {
                     let last_write =
                         find_last_write(&path, kind)?.filter(|&it| it < self.started_at);
-                    history.push(FirstUse { id, last_write, last_mount_id: None });
+                    history.push(FirstUse { id, last_write });
                 }
                 let earlier_ids = history[..index].iter().map(|it| it.id).collect();
                 directories.push(StateDirectory {
@@ -208,10 +225,6 @@ impl DirectoryGuard {
             }
         }
         disk.bind_directories(directories.iter().map(|it| it.pin.clone()).collect());
-        for entry in history.iter_mut().filter(|_| is_recovered) {
-            let directory = directories.iter().find(|it| it.first_use.id == entry.id);
-            entry.last_mount_id = directory.and_then(|it| compute_mount_id(it.pin.get_path()).ok());
-        }
         let excess_count = history.len().saturating_sub(MAX_HISTORY_LENGTH);
         history.drain(..excess_count);
         *self.history.lock() = (history, false);
@@ -235,17 +248,21 @@ impl DirectoryGuard {
 
 /// Compares the ledger directory `ledger_path` with the history of the data directory `data_path`.
 pub(crate) fn find_ledger_use(data_path: &Path, ledger_path: &Path) -> LedgerUse {
-    let history = read_history(&data_path.join(HISTORY_FILE)).unwrap_or_default();
-    let id = read_directory_id(ledger_path).ok();
-    let Some(entry) = history.iter().find(|it| Some(it.id) == id) else {
+    let bytes = read_from_device(&data_path.join(LAST_LEDGER_FILE), 0..MAX_HISTORY_BYTES);
+    let last = serde_json::from_slice::<LastLedger>(&bytes.unwrap_or_default());
+    let (Ok(last), Ok(id)) = (last, read_directory_id(ledger_path)) else {
         return LedgerUse::Unknown;
     };
-    match entry.last_mount_id {
-        None if history.iter().any(|it| it.last_mount_id.is_some()) => LedgerUse::Superseded,
-        Some(id) if read_boot_id().is_ok() && compute_mount_id(ledger_path).ok() == Some(id) => {
-            LedgerUse::SameBoot
-        }
-        _ => LedgerUse::Unknown,
+    let history = read_history(&data_path.join(HISTORY_FILE)).unwrap_or_default();
+    if last.id != id && history.iter().any(|it| it.id == id) {
+        LedgerUse::Superseded
+    } else if last.id == id
+        && read_boot_id().is_ok()
+        && compute_mount_id(ledger_path).ok() == Some(last.mount_id)
+    {
+        LedgerUse::SameBoot
+    } else {
+        LedgerUse::Unknown
     }
 }
 

@@ -381,7 +381,10 @@ mod tests {
         std::fs::rename(volume_path, &path).unwrap();
         let tracker = VoteTracker::default();
         _ = rewrite_log(&disk, directory.path(), &committee, &key, &next_key, &tracker);
-        assert!(!is_current_log(&disk, directory.path(), &committee, &key).unwrap());
+        // Only the replacement of the pinned directory distinguishes the two results.
+        let is_current = |disk| is_current_log(disk, directory.path(), &committee, &key).unwrap();
+        let unpinned_disk = Disk::default();
+        assert!(!is_current(&disk) && is_current(&unpinned_disk));
         let (_, recovery) = VoteLog::open(Disk::default(), &path, &key).unwrap();
         assert!(matches!(recovery, Recovery::Records(records) if records.len() == 1));
     }

@@ -181,7 +181,8 @@ fn describe_failure(error: &anyhow::Error) -> String {
 }
 
 fn start_runtime(environment: &Environment) -> Result<NodeRuntime> {
-    environment.directory.guard.guard_recovery(&environment.disk, || {
+    let damage_log = &environment.monitor.damage_reporter.log;
+    environment.directory.guard.guard_recovery(&environment.disk, damage_log, || {
         environment.directory.lock_subdirectories()?;
         let runtime = NodeRuntime::start(environment)?;
         // It has created the missing ones.

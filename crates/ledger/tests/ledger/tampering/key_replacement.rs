@@ -63,9 +63,9 @@ fn replacement_that_ends_at_any_step_loses_nothing_and_is_no_finding() {
 fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
     let (template, blocks) = TestLedger::new(60).reopen_ledger().close_ledger();
     // The client number, the id, the link hash and the position of a page's first record.
-    for offset in [4, 8, 24, 32] {
+    for (offset, is_newest) in itertools::iproduct!([4, 8, 24, 32], [false, true]) {
         let directory = copy_directory(template.path());
-        forge_page(directory.path(), "keys", 4 + 36 * 36, |page| page[offset] ^= 1);
+        forge_page(directory.path(), "keys", is_newest, 4 + 36 * 36, |page| page[offset] ^= 1);
         let (ledger, finding_count) = replace_key_and_reopen(directory.path());
         assert_eq!(finding_count, 1, "offset {offset}");
         assert_contents(&ledger, &blocks);
@@ -113,7 +113,7 @@ fn stream_state_that_the_retired_key_has_forged_is_rebuilt() {
     ];
     for (index, edit) in edits.into_iter().enumerate() {
         let directory = copy_directory(template.path());
-        forge_page(directory.path(), "streams", 4 + 36 * STREAM_RECORD_BYTES, edit);
+        forge_page(directory.path(), "streams", true, 4 + 36 * STREAM_RECORD_BYTES, edit);
         let (ledger, finding_count) = replace_key_and_reopen(directory.path());
         assert_eq!(finding_count, u64::from(index > 0), "edit {index}");
         model.compare_states(&ledger).unwrap();
@@ -141,11 +141,18 @@ fn edit_stream_records(page: &mut [u8], edit: fn(&mut [u8])) {
     page[4..].chunks_mut(STREAM_RECORD_BYTES).take(record_count).for_each(edit);
 }
 
-/// Edits the first page of the newest run with `extension`, and recomputes its MAC with the nonce from the
+/// Edits the first page of the newest or the oldest run with `extension`, and recomputes its MAC with the nonce from the
 /// checkpoint.
-fn forge_page(directory: &Path, extension: &str, page_bytes: usize, edit: impl FnOnce(&mut [u8])) {
+fn forge_page(
+    directory: &Path,
+    extension: &str,
+    is_newest: bool,
+    page_bytes: usize,
+    edit: impl FnOnce(&mut [u8]),
+) {
     let paths = fs::read_dir(directory.join("index")).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.filter(|it| it.extension().is_some_and(|it| it == extension)).max().unwrap();
+    let paths = paths.filter(|it| it.extension().is_some_and(|it| it == extension));
+    let path = if is_newest { paths.max() } else { paths.min() }.unwrap();
     let (mut bytes, checkpoint) =
         (fs::read(&path).unwrap(), fs::read(directory.join("index/checkpoint")).unwrap());
     let (page, secret) = (&mut bytes[..page_bytes + MAC_BYTES], build_options().key);

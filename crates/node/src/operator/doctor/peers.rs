@@ -159,7 +159,9 @@ fn check_own_state(
     let own_id = directory.compute_id()?;
     let status = match (directory.is_locked()?, probe) {
         (false, Err(_)) => return Ok((Severity::Warning, NOT_RUNNING.to_owned())),
-        (is_running, Ok(probe)) if !is_running || probe.status.directory_id != own_id => {
+        (is_running, Ok(Probe { status, .. }))
+            if !is_running || is_other_directory(&status.version, status.directory_id, own_id) =>
+        {
             bail!("its key answers from another data directory; never run a key twice")
         }
         (true, Err(error)) => bail!("it runs, but not at its public addresses: {error:#}"),
@@ -175,6 +177,11 @@ fn check_own_state(
         Ok(()) => (Severity::Ok, format!("it votes, at height {}", status.height)),
         Err(reason) => (Severity::Warning, format!("it is not ready: {reason}")),
     })
+}
+
+/// Releases before 0.4.0 state no `directory_id`, or one that they compute differently.
+fn is_other_directory(version: &str, directory_id: u64, own_id: u64) -> bool {
+    directory_id != own_id && !["0.1.0", "0.2.0", "0.3.0"].contains(&version)
 }
 
 /// The median is within the range of the honest values while most of those that answer are honest.
@@ -213,6 +220,12 @@ fn check_clock(offsets_ms: Vec<i64>) -> (Severity, String) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn directory_id_of_an_early_release_shows_no_second_process() {
+        assert!(!is_other_directory("0.1.0", 0, 7) && !is_other_directory("0.3.0", 8, 7));
+        assert!(is_other_directory("0.4.0", 8, 7) && !is_other_directory("0.4.0", 7, 7));
+    }
 
     #[test]
     fn clock_is_judged_by_the_median_offset() {
