@@ -39,7 +39,7 @@ With that fix, real processes still had gaps of 24 s at delays of 4 s. Traces of
 
 Those are one or two seeds each. The runs before had an observation window of 0.4 s, and those after had 5 s and the rule that [K957](bug-k957-slow-disks-stay-in-bft-mode.md) removed. `commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link` is the test.
 
-**What remains.** The abort at the start of the faults takes about four times the delay, because the histories and each vote need the slow quorum. A validator with a slow disk can lose a term as a leader, which costs as much.
+**What remains.** On real processes the case's longest gap was 20 s, and 24 s before. The abort at the start of the faults takes about four times the delay, because the histories and each vote need the slow quorum. A validator with a slow disk can lose a term as a leader, which costs as much.
 The deadline follows a slow link only after 48 heartbeats, so that a flood cannot raise it (F5). In `slower_of_a_slow_disk_and_a_slow_link_delays_no_request`, an abort within that time makes one request take over 4.2 s at 0.7 s
 and 1 s. That test stays an expected failure.
 

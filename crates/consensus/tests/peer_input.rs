@@ -676,9 +676,20 @@ fn answer_fetches_on_slow_link() -> (usize, FlowReport) {
     let records = batches.into_iter().map(Record::Batch).collect();
     let mut core = Core::start(consortium, NonZeroU32::new(1000), records);
     let link_rates = Some(LinkRates { uplink: 100_000, downlink: 30_000, replies: 0 });
-    core.run_step([Event::Backlog(Backlogs { link_rates, ..Backlogs::default() })]);
+    let mut events = vec![Event::Backlog(Backlogs { link_rates, ..Backlogs::default() })];
     let (mut answer_bytes, mut flow) = (0, FlowReport::default());
-    for action in (0..100).flat_map(|_| core.run_step([Event::Message(OWNER, fetch.clone())])) {
+    // A verification that never ends would be a backlog, which lowers the grant to a quarter (F3).
+    let mut run_step = |event: Option<Event>| {
+        let actions = core.run_step(events.drain(..).chain(event));
+        for action in &actions {
+            if let Action::VerifyBatch { batch, .. } = action {
+                events.push(Event::BatchVerified { id: *batch.get_id(), is_valid: true });
+            }
+        }
+        actions
+    };
+    run_step(None);
+    for action in (0..100).flat_map(|_| run_step(Some(Event::Message(OWNER, fetch.clone())))) {
         match action {
             Action::SendBatch(_, batch, ..) => answer_bytes += batch.get_packed_bytes().len(),
             Action::Send(_, Message::Heartbeat(heartbeat)) => flow = heartbeat.flow,
@@ -688,9 +699,7 @@ fn answer_fetches_on_slow_link() -> (usize, FlowReport) {
     (answer_bytes, flow)
 }
 
-/// K893.
 #[test]
-#[should_panic(expected = "grant_bytes_s is")]
 fn idle_validator_grants_a_sixth_of_a_slow_downlink() {
     let grant_bytes_s = answer_fetches_on_slow_link().1.grant_bytes_s;
     assert!(grant_bytes_s >= 5000, "grant_bytes_s is {grant_bytes_s}");

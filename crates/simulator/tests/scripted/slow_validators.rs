@@ -85,6 +85,23 @@ fn commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link()
     }
 }
 
+/// F5: under load each sync waits for the running one, and each batch for the leader's previous view.
+#[test]
+fn leaders_keep_their_terms_while_all_disks_are_slow() {
+    for fsync_delay in [250, 700, 1500].map(Duration::from_millis) {
+        run_bft(|script| {
+            let nodes = script.list_nodes();
+            script.set_request_rate(5.0);
+            set_fsync_delay(script, &nodes, fsync_delay)?;
+            script.run_for(12 * fsync_delay)?;
+            let nullified_count = script.count_branch("view_nullified");
+            script.run_for(Duration::from_secs(20))?;
+            assert_eq!(script.count_branch("view_nullified"), nullified_count);
+            script.drain_clients()
+        });
+    }
+}
+
 /// S2: in BFT mode such a cluster takes over 2 s for a commit.
 #[test]
 fn optimistic_mode_returns_while_all_disks_are_slow() {

@@ -69,7 +69,8 @@ impl Timing {
         self.common_round_trip.saturating_sub(MAX_ROUND_TRIP)
     }
 
-    fn get_sync_delay(&self) -> Duration {
+    /// F5: returns what a quorum's syncs take beyond the normal time.
+    pub fn get_sync_delay(&self) -> Duration {
         self.quorum_sync_duration.saturating_sub(NORMAL_SYNC_DURATION)
     }
 
