@@ -165,3 +165,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Searching for stalls](stall-search.md)
 - [The build profile of tests](test-build-profile.md)
 - [Review of the fixes for wrong answers](wrong-answers-review.md)
+- [The black-box check in the repository](black-box-check.md)
+- [One test of every read against a faulty server](one-faulty-server.md)
+- [Client tests that release 0.4.0 deleted or loosened](restored-client-tests.md)
+- [Review of the tests that changed after release 0.4.0](review-of-changed-tests-0.5.md)
