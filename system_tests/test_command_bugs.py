@@ -70,7 +70,7 @@ def test_a_piped_password_opens_two_keys(devnet: Devnet) -> None:
 
 def test_a_password_file_with_crlf_opens_the_key_that_openssl_made_with_it(devnet: Devnet) -> None:
     devnet.run_script(r"""
-        printf 'secret\r\n' > crlf-password
+        printf '\xef\xbb\xbfsecret\r\n' > crlf-password
         openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out with-cr.pem -passout file:crlf-password
         openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out without-cr.pem -passout pass:secret
         for key in with-cr.pem without-cr.pem; do

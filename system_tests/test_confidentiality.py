@@ -328,7 +328,8 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
         kiravale stream alike --proof-output alike-proof.json
         jq '.content_key = "00" * 32' disclosure.json > alike-key.json
         jq '.version = 2' disclosure.json > alike-version.json
-        echo secret > alike-password
+        install -m 644 member-1.pem alike-readable.pem
+        printf '\\xef\\xbb\\xbfsecret\\r\\n' > alike-password
         openssl pkcs8 -topk8 -in member-1.pem -out alike.pem -passout file:alike-password""")
     names = ["copy", "long", "attachment", "proof", "key", "version"]
     documents = [
@@ -361,6 +362,7 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
             [],
             keys,
             [keys[0], "--json"],
+            ["--encryption-key=alike-readable.pem"],
             [*keys, "--json"],
             [f"--payload-output={output_path}"],
             [*keys, f"--payload-output={output_path}"],

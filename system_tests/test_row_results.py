@@ -233,3 +233,13 @@ def test_a_row_with_the_id_of_a_rejection_is_a_conflict_behind_a_failure_too(
     rows = [rejected[0], build_row("behind", request_id=rejected[1]["request_id"])]
     process, results = submit_rows(devnet, rows)
     assert process.returncode == 1 and "conflict_position" in results[1], results
+
+
+def test_a_competitor_does_not_pass_the_rows_before_a_refused_one(devnet: Devnet) -> None:
+    rejected = build_row("race-b", stream="race-rejected", expected_version=7)
+    # The first competitor waits for many commits, because the earlier rows alternate their trades.
+    chain = [build_row(f"race-{'xa'[it % 2]}", stream="race-chain") for it in range(40)]
+    rivals = [build_row(f"race-{it}", stream="race", expected_version=0) for it in "abc"]
+    process, results = submit_rows(devnet, [rejected, *chain, *rivals])
+    assert process.returncode == 5
+    assert [it["position"] is not None for it in results[-3:]] == [True, False, False]

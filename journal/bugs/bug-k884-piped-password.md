@@ -6,7 +6,7 @@
 
 **Cause.** The file was read once per key, and a drained pipe gave an empty password. OpenSSL keeps the CR of a line.
 
-**Fix.** A process reads the file once, and tries the line without its CR and then with it.
+**Fix.** A process reads the file once, and tries the line without its CR and byte-order mark, and then with them.
 
 **Test.** `test_a_piped_password_opens_two_keys` in `system_tests/test_command_bugs.py`, which was the expected failure, and
 `test_a_password_file_with_crlf_opens_the_key_that_openssl_made_with_it`.

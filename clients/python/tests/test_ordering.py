@@ -109,19 +109,40 @@ def start_consumer(future: asyncio.Future[CommitCertificate]) -> asyncio.Task[Co
     return asyncio.create_task(asyncio.wait_for(future, TIMEOUT_S))
 
 
-def assert_conflicts(devnet: Devnet, scenario: Scenario, conflicts: list[bool]) -> None:
-    """Checks that exactly the calls whose payload is not the recorded one had a conflict.
+def assert_payloads(devnet: Devnet, scenario: Scenario, rounds: list[list[str]]) -> None:
+    """Checks the payload of every id, and that exactly the calls with another had a conflict.
 
     The first call of an id decides its payload, unless it fails: then the next one is its retry.
+    Each of `rounds` has `recorded`, `conflict`, `failed` or `abandoned` for each call that it made.
     """
     with devnet.open_client() as client:
         timeline = client.get_timeline(scenario.trade_id, timeout_s=TIMEOUT_S)
     requests = [certificate.entry.request for certificate in timeline.entries]
     payloads = {str(it.envelope.request_id): it.payload.decode() for it in requests}
-    assert conflicts == [payload != payloads[it] for it, payload in scenario.calls]
+    assert rounds[-1] == [
+        "recorded" if payload == payloads[it] else "conflict" for it, payload in scenario.calls
+    ]
     unfailed_calls = itertools.takewhile(lambda it: it[0] not in scenario.faults, scenario.calls)
-    unfailed_ids = [*scenario.recorded_ids, *(it for it, _ in unfailed_calls)]
-    assert all(payloads[it] == "paid" for it in unfailed_ids if it in payloads)
+    expected = dict.fromkeys([*scenario.recorded_ids, *(it for it, _ in unfailed_calls)], "paid")
+    # The competitor may precede any call.
+    expected |= {it: "paid" for it in scenario.competing_ids if payloads[it] == "paid"}
+    failed_calls = set()
+    for outcomes in rounds:
+        for (request_id, payload), outcome in zip(scenario.calls, outcomes, strict=False):
+            if outcome == "failed":
+                failed_calls.add((request_id, payload))
+            # A request that was sent before its call failed can still be recorded.
+            elif outcome == "conflict" and (request_id, payloads[request_id]) in failed_calls:
+                expected.setdefault(request_id, payloads[request_id])
+            else:
+                expected.setdefault(request_id, payload)
+    assert payloads == expected
+
+
+def describe_outcome(outcome: CommitCertificate | BaseException) -> str:
+    if isinstance(outcome, CommitCertificate):
+        return "recorded"
+    return "conflict" if isinstance(outcome, ConflictError) else "failed"
 
 
 def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
@@ -133,9 +154,10 @@ def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
         request_lifetime_s=scenario.request_lifetime_s,
     )
 
-    async def submit_once(client: AsyncClient) -> list[CommitCertificate | BaseException]:
+    async def submit_once(client: AsyncClient) -> list[str]:
         if scenario.is_concurrent:
-            return await asyncio.gather(*map(client.submit, records), return_exceptions=True)
+            outcomes = await asyncio.gather(*map(client.submit, records), return_exceptions=True)
+            return list(map(describe_outcome, outcomes))
         futures = []
         try:
             for record in records:
@@ -143,21 +165,21 @@ def run_python_sdk(devnet: Devnet, scenario: Scenario) -> None:
                 if scenario.has_consumer_task:
                     futures[-1] = start_consumer(futures[-1])
                     await asyncio.wait(futures)
-        except SignerError as error:
+        except SignerError:
             for future in futures:
                 future.cancel()
-            return [error]
-        return await asyncio.gather(*futures, return_exceptions=True)
+            return ["abandoned"] * len(futures) + ["failed"]
+        return list(map(describe_outcome, await asyncio.gather(*futures, return_exceptions=True)))
 
-    async def submit_until_recorded() -> list[bool]:
+    async def submit_until_recorded() -> list[list[str]]:
         client = open_faulty_client(devnet, scenario.faults, config)
         async with client, asyncio.timeout(TIMEOUT_S):
-            while True:
-                outcomes = await submit_once(client)
-                if all(isinstance(it, CommitCertificate | ConflictError) for it in outcomes):
-                    return [isinstance(it, ConflictError) for it in outcomes]
+            rounds = [await submit_once(client)]
+            while "failed" in rounds[-1]:
+                rounds.append(await submit_once(client))
+            return rounds
 
-    assert_conflicts(devnet, scenario, asyncio.run(submit_until_recorded()))
+    assert_payloads(devnet, scenario, asyncio.run(submit_until_recorded()))
 
 
 def run_rust_sdk(devnet: Devnet, scenario: Scenario) -> None:
@@ -165,7 +187,7 @@ def run_rust_sdk(devnet: Devnet, scenario: Scenario) -> None:
     output = subprocess.check_output(
         [RUST_DRIVER], input=data, env=environment, text=True, timeout=TIMEOUT_S
     )
-    assert_conflicts(devnet, scenario, json.loads(output))
+    assert_payloads(devnet, scenario, json.loads(output))
 
 
 def run_file_command(devnet: Devnet, scenario: Scenario) -> None:

@@ -12,7 +12,7 @@ const MAX_SECRET_FILE_BYTES: u64 = 4096;
 
 pub type Secret = Zeroizing<String>;
 
-/// Returns the password, and then the other form that a CRLF file gives it in OpenSSL, which keeps the CR.
+/// Returns the password, and then the whole line if that differs: OpenSSL keeps a CR and a byte-order mark.
 pub fn read_passwords(key_path: &Path) -> io::Result<Vec<Secret>> {
     /// The file may be a pipe, and a command may open several keys.
     static FILE_LINE: OnceLock<Secret> = OnceLock::new();
@@ -24,14 +24,18 @@ pub fn read_passwords(key_path: &Path) -> io::Result<Vec<Secret>> {
         Some(line) => line,
         None => read_first_line(path.as_ref()).map(|line| FILE_LINE.get_or_init(|| line))?,
     };
-    let forms = line.strip_suffix('\r').into_iter().chain([line.as_str()]);
-    Ok(forms.map(|form| form.to_owned().into()).collect())
+    let mut forms = vec![trim_line(line), line.clone()];
+    forms.dedup();
+    Ok(forms)
 }
 
 /// Returns the first line. Its spaces are part of the secret.
 pub fn read_secret_file(path: &Path) -> io::Result<Secret> {
-    let line = read_first_line(path)?;
-    Ok(line.strip_suffix('\r').unwrap_or(&line).to_owned().into())
+    read_first_line(path).map(|line| trim_line(&line))
+}
+
+fn trim_line(line: &str) -> Secret {
+    line.strip_suffix('\r').unwrap_or(line).trim_start_matches('\u{feff}').to_owned().into()
 }
 
 /// Returns the text before the first LF.
@@ -40,7 +44,7 @@ fn read_first_line(path: &Path) -> io::Result<Secret> {
         .and_then(|file| io::read_to_string(file.take(MAX_SECRET_FILE_BYTES)))
         .map(Zeroizing::new)
         .map_err(|error| io::Error::other(format!("cannot read {path:?}: {error}")))?;
-    let line = text.trim_start_matches('\u{feff}').split('\n').next();
+    let line = text.split('\n').next();
     Ok(line.unwrap_or_default().to_owned().into())
 }
 

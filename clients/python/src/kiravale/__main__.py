@@ -23,13 +23,13 @@ from kiravale._record_text import (
 from kiravale.certificate import CommitCertificate
 from kiravale.consortium import Consortium
 from kiravale.encoding import (
+    decode_utf8,
     format_json,
     get_codec,
     load_json,
     parse_json,
     parse_text_file,
     read_json_file,
-    read_text_file,
 )
 from kiravale.encryption_key import EncryptionKey
 from kiravale.errors import (
@@ -47,6 +47,7 @@ from kiravale.stream_proof import StreamProof
 
 _UNDECIDED_STATUS = 3
 _REJECTED_STATUS = 5
+_MAX_PASSWORD_FILE_BYTES = 4096
 _PASSWORD_FILE_VARIABLE = "KIRAVALE_KEY_PASSWORD_FILE"
 
 
@@ -163,7 +164,13 @@ def _verify_file(arguments: argparse.Namespace) -> None:
 
 def _read_encryption_key(path: str) -> EncryptionKey:
     """Reads each file once, because it may be a pipe."""
-    pem = read_key_text(path)
+    pem, metadata = read_key_text(path), os.stat(path)
+    # The group may read a file that is read-only or has another owner, as secret stores provide.
+    is_provisioned = not metadata.st_mode & 0o200 or metadata.st_uid != os.geteuid()
+    if metadata.st_mode & (0o037 if is_provisioned else 0o077):
+        raise PermissionError(
+            f'key file "{path}" has mode {metadata.st_mode & 0o777:04o}, expected 0600 or 0440'
+        )
     if "ENCRYPTED PRIVATE KEY" not in pem:
         return EncryptionKey._parse_pem(path, pem, None)
     if password_path := os.environ.get(_PASSWORD_FILE_VARIABLE):
@@ -172,15 +179,18 @@ def _read_encryption_key(path: str) -> EncryptionKey:
         line = getpass.getpass(f'Password of "{path}": ')
     else:
         raise FormatError(f'key file "{path}" is encrypted; set {_PASSWORD_FILE_VARIABLE}')
-    # OpenSSL takes the CR of a CRLF file for a part of the password.
+    # OpenSSL takes a CR and a byte-order mark for parts of the password.
     with contextlib.suppress(FormatError):
-        return EncryptionKey._parse_pem(path, pem, line.removesuffix("\r").encode())
+        return EncryptionKey._parse_pem(
+            path, pem, line.removesuffix("\r").lstrip("\ufeff").encode()
+        )
     return EncryptionKey._parse_pem(path, pem, line.encode())
 
 
 @functools.cache
 def _read_first_line(path: str) -> str:
-    return read_text_file(path).partition("\n")[0]
+    with open(path, "rb") as file:
+        return decode_utf8(file.read(_MAX_PASSWORD_FILE_BYTES)).partition("\n")[0]
 
 
 def _export_certificate(certificate: CommitCertificate, report: dict[str, str]) -> object:

@@ -1,5 +1,5 @@
 //! Runs a scenario of `clients/python/tests/test_ordering.py` on the Rust SDK. It reads the scenario
-//! from standard input, and prints the final outcome of each call.
+//! from standard input, and prints the outcome of each call in each round.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -66,18 +66,26 @@ impl Signer for FaultySigner {
     }
 }
 
-async fn submit_sequentially(
-    client: &Client,
-    records: &[Record],
-) -> Vec<Result<CommitCertificate, Error>> {
+async fn submit_sequentially(client: &Client, records: &[Record]) -> Vec<&'static str> {
     let mut submissions = Vec::new();
     for record in records {
         match client.start_submission(record.clone()).await {
-            Err(error @ Error::Signer(_)) => return vec![Err(error)],
+            Err(Error::Signer(_)) => {
+                return [vec!["abandoned"; submissions.len()], vec!["failed"]].concat();
+            }
             result => submissions.push(async { result?.await }),
         }
     }
-    join_all(submissions).await
+    describe_outcomes(join_all(submissions).await)
+}
+
+fn describe_outcomes(outcomes: Vec<Result<CommitCertificate, Error>>) -> Vec<&'static str> {
+    let descriptions = outcomes.iter().map(|outcome| match outcome {
+        Ok(_) => "recorded",
+        Err(Error::Conflict(_)) => "conflict",
+        Err(_) => "failed",
+    });
+    descriptions.collect()
 }
 
 #[tokio::main(worker_threads = 2)]
@@ -97,25 +105,25 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let records = Vec::from_iter(scenario.calls.into_iter().map(|(id, payload)| {
         Record::new(EntryKind::PaymentRelease, &scenario.trade_id, payload).with_request_id(id)
     }));
+    let mut rounds = Vec::new();
     loop {
         let outcomes = if scenario.is_concurrent {
-            join_all(records.iter().map(|record| client.submit(record.clone()))).await
+            describe_outcomes(
+                join_all(records.iter().map(|record| client.submit(record.clone()))).await,
+            )
         } else if scenario.has_consumer_task {
             let mut outcomes = Vec::new();
             for record in &records {
                 outcomes.push(tokio::spawn(client.start_submission(record.clone()).await?).await?);
             }
-            outcomes
+            describe_outcomes(outcomes)
         } else {
             submit_sequentially(&client, &records).await
         };
-        let conflicts = outcomes.iter().map(|outcome| match outcome {
-            Ok(_) => Some(false),
-            Err(Error::Conflict(_)) => Some(true),
-            Err(_) => None,
-        });
-        if let Some(conflicts) = conflicts.collect::<Option<Vec<_>>>() {
-            return Ok(serde_json::to_writer(io::stdout(), &conflicts)?);
+        let has_failure = outcomes.contains(&"failed");
+        rounds.push(outcomes);
+        if !has_failure {
+            return Ok(serde_json::to_writer(io::stdout(), &rounds)?);
         }
     }
 }
