@@ -5,6 +5,7 @@ import re
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -170,16 +171,28 @@ def test_logs_that_return_to_over_f_validators_after_their_rejoins_keep_the_late
     devnet: Devnet,
 ) -> None:
     with ExitStack() as stack:
-        for validator in AFFECTED:
-            devnet.stop_devnet_validator(validator)
-            exchange_directory(devnet, validator, "vote-log", "original", "substitute")
-            stack.enter_context(devnet.run_validator(validator))
-            devnet.require_vote(validator)
-        entry = devnet.submit_record("LC-1", "issued")["entry"]
-        with devnet.pause_validators(*AFFECTED):
+        for outage_number in [1, 2]:
             for validator in AFFECTED:
-                exchange_directory(devnet, validator, "vote-log", "substitute", "original")
-        check_recovery(devnet, entry)
+                devnet.stop_devnet_validator(validator)
+                exchange_directory(devnet, validator, "vote-log", "original", "substitute")
+                stack.enter_context(devnet.run_validator(validator))
+                devnet.require_vote(validator)
+                if outage_number == 2:
+                    mark_path = get_side_path(devnet, "original", validator) / "sync-mark"
+                    mark_path.write_bytes(b"\xa5" * 20)
+            entry = devnet.submit_record("LC-1", "issued")["entry"]
+            with devnet.pause_validators(*AFFECTED):
+                for validator in AFFECTED:
+                    exchange_directory(devnet, validator, "vote-log", "substitute", "original")
+            check_recovery(devnet, entry)
+            for validator in AFFECTED:
+                substitute_path = get_side_path(devnet, "substitute", validator)
+                wait_until(partial(has_no_log_file, substitute_path))
+                devnet.require_vote(validator)
+
+
+def has_no_log_file(path: Path) -> bool:
+    return not list(path.glob("*.log"))
 
 
 @mark_open_bug("K938")
@@ -206,7 +219,10 @@ def test_over_f_validators_that_restart_with_their_returned_logs_vote(devnet: De
 
 
 def test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end(devnet: Devnet) -> None:
-    verify = ("audit", "verify", str(devnet.stop_devnet_validator(3)))
+    verify = ("audit", "verify", str(devnet.get_data_directory(3)))
+    # This waits until a quorum has confirmed the head, so that the stop closes the ledger.
+    devnet.run_command("kiravale", *verify)
+    devnet.stop_devnet_validator(3)
     exchange_directory(devnet, 3, "ledger", "original", "substitute")
     with devnet.run_validator(3):
         devnet.wait_until_voting(3)
@@ -252,6 +268,6 @@ def test_segments_that_are_deleted_before_their_first_sync_are_recorded(devnet: 
     entry, path = devnet.submit_record("LC-1", "issued")["entry"], devnet.get_data_directory(3)
     with devnet.pause_validators(3):
         shutil.rmtree(path / "ledger/segments")
-    wait_until((path / "damage.json").exists)
+    history_path = path / "damage.json"
+    wait_until(lambda: history_path.exists() and "segments" in history_path.read_text())
     check_recovery(devnet, entry)
-    assert "segments" in (path / "damage.json").read_text()

@@ -125,7 +125,6 @@ def test_a_rotated_validator_with_empty_disks_needs_no_listen_address(new_devnet
         require_set_number(new_devnet, 4)
 
 
-@mark_open_bug("K330")
 def test_a_vote_log_that_returns_under_another_device_number_is_used(new_devnet: Devnet) -> None:
     """Each mount of an overlay has a new device number, and the same files."""
     devnet = new_devnet
@@ -152,7 +151,7 @@ def test_a_vote_log_that_returns_under_another_device_number_is_used(new_devnet:
         # One recovery may have started before the mount.
         max_count = count_failed_recoveries() + 1
         wait_until(lambda: not 0 < count_failed_recoveries() <= max_count)
-        require_promise(not count_failed_recoveries(), "recoveries fail after the mount")
+        assert not count_failed_recoveries(), "recoveries fail after the mount"
         devnet.wait_until_voting(3)
 
 

@@ -32,7 +32,7 @@ No safety depends on the test:
 
 ## What remains
 
-- A volume that returns under another device number, or as a copy while the original exists, needs a restart.
+- A volume that returns as a copy while the original exists, needs a restart.
 - Writes go by path, so a replacement between a check and its system call is not excluded. That would need `openat` throughout.
 
 **Tests.** `system_tests/test_directory_outages.py`. Twelve of its 16 cases fail without the fix. The other four, which start during
@@ -40,5 +40,5 @@ the outage, guard against a binding that is too strict.
 
 **Cost.** Five `stat` calls twice a second, and one per stored file at the start. Neither was measured.
 
-**Still open.** The same files under another device number are refused until a restart.
-`test_a_vote_log_that_returns_under_another_device_number_is_used` in `system_tests/test_validator_bugs.py` is the expected failure.
+**Another device number** needed a restart at first. A directory with the same inode number and creation time now counts as returned. A block-level snapshot has both too,
+so a vote log must also hold this process's last vote. See `test_a_vote_log_that_returns_under_another_device_number_is_used`.

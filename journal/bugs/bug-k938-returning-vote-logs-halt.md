@@ -8,6 +8,9 @@
 
 **Fix.** If [the last vote](bug-k929-hidden-substitute-completes-rotation.md) is in the substitute, its files are copied through that descriptor, the newest first. The test for this process's last vote still follows.
 
+**K969, a gap in that fix,** which a model-made test found. The volume's old sync mark stayed, and lost the copy if it was torn, or named a longer version of the same file at a second return.
+The mark is now copied too. The substitute's files are then renamed, because they would be an older copy of the log at the next outage.
+
 **Test.** `test_logs_that_return_to_over_f_validators_after_their_rejoins_keep_the_later_votes`.
 
 **Cost.** One copy of the log at the return.

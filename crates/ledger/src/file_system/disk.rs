@@ -193,25 +193,11 @@ impl Disk {
         })
     }
 
-    /// Durably copies each file of `source` that `is_copied` accepts to `directory`, in descending order of
-    /// their names. The path of `source` may name another directory by now.
-    pub(crate) fn copy_files(
-        &self,
-        source: &Arc<PinnedDirectory>,
-        directory: &Path,
-        is_copied: impl Fn(&str) -> bool,
-    ) -> io::Result<()> {
-        let mut names = source.list_names()?;
-        names.sort_unstable();
-        for name in names.iter().rev().filter(|name| is_copied(name)) {
-            let path = &directory.join(name);
-            let entry = DirectoryEntry { directory: Some(source.clone()), path };
-            let mut original = entry.open_file(OFlags::RDONLY, 0)?;
-            self.replace_file_with(path, |copy| {
-                io::copy(&mut original, &mut &copy.file).map(drop)
-            })?;
-        }
-        Ok(())
+    /// Durably replaces `path` by a copy of the file of that name in `source`, which a mount may hide.
+    pub(crate) fn copy_file(&self, source: &Arc<PinnedDirectory>, path: &Path) -> io::Result<()> {
+        let entry = DirectoryEntry { directory: Some(source.clone()), path };
+        let mut original = entry.open_file(OFlags::RDONLY, 0)?;
+        self.replace_file_with(path, |copy| io::copy(&mut original, &mut &copy.file).map(drop))
     }
 
     /// Makes a small file of another program durable, with its directory entry. It follows links.

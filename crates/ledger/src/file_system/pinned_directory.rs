@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Dir, Mode, OFlags, openat};
+use rustix::fs::{Dir, Mode, OFlags, openat, renameat};
 
 /// A path, and the directory that it named when it was opened.
 #[derive(Debug)]
@@ -54,9 +54,18 @@ impl PinnedDirectory {
     }
 
     /// Returns the names of the entries, even if a mount hides the directory.
-    pub(super) fn list_names(&self) -> io::Result<Vec<String>> {
+    pub(crate) fn list_names(&self) -> io::Result<Vec<String>> {
         let entries = Dir::read_from(self)?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// Durably gives the files `names` the `extension`, in order, even if a mount hides the directory.
+    pub(crate) fn rename_files(&self, names: &[String], extension: &str) -> io::Result<()> {
+        for name in names {
+            renameat(self, name, self, Path::new(name).with_extension(extension))?;
+            self.sync_entries()?;
+        }
+        Ok(())
     }
 
     /// Returns the path, which may name another directory by now.

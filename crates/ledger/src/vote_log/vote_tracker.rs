@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::authentication::Tag;
-use super::{LogDirectory, VoteLog};
+use super::{LogDirectory, SYNC_MARK_FILE, VoteLog};
 use crate::{Disk, FileSystem, PinnedDirectory, read_from_device};
 
 /// Holds the last synced record of a log, from this process's first vote on. Clones share it.
@@ -54,16 +54,30 @@ impl VoteTracker {
 }
 
 impl VoteLog {
-    /// Sets the log in `directory` aside, and copies the later one in `source` there. The newest file holds
+    /// Sets the log in `directory` aside, and moves the later one in `source` there. The newest file holds
     /// every vote that still matters and is copied first, so a crash leaves a lost log or a valid one.
     pub fn copy_later_log(
         disk: Disk,
         source: &Arc<PinnedDirectory>,
         directory: &Path,
     ) -> io::Result<()> {
+        let mut names = source.list_names()?;
+        names.retain(|name| name.ends_with(".log") || name == SYNC_MARK_FILE);
+        if names.iter().all(|name| name == SYNC_MARK_FILE) {
+            return Ok(());
+        }
+        names.sort_unstable_by(|first, second| second.cmp(first));
         let log_directory = LogDirectory { file_system: disk.clone(), path: directory.to_owned() };
         log_directory.rename_damaged_files(u64::MAX)?;
-        disk.copy_files(source, directory, |name| name.ends_with(".log"))
+        // It may be torn, or state a greater length of an earlier copy of the same file.
+        disk.remove_file(&directory.join(SYNC_MARK_FILE))?;
+        names.iter().try_for_each(|name| disk.copy_file(source, &directory.join(name)))?;
+        // At the next outage the source would be an older copy of the log, which only peers can refute.
+        names.retain(|name| name != SYNC_MARK_FILE);
+        if let Err(error) = source.rename_files(&names, "damaged") {
+            tracing::warn!(%error, "cannot rename the vote log files that were copied");
+        }
+        Ok(())
     }
 }
 

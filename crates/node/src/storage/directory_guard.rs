@@ -4,7 +4,8 @@
 //! none, nothing is written and each recovery fails, until one of these holds:
 //!
 //! - The directory returns.
-//! - It was deleted, and so cannot return. A vote log's replacement must hold this process's votes.
+//! - It is back under another device number, or was deleted and so cannot return. The path of a vote log
+//!   must then hold this process's votes.
 //! - The other directory is that of an earlier process: this one started during the outage.
 
 use std::io;
@@ -153,7 +154,9 @@ impl DirectoryGuard {
                 }
                 self.vote_tracker.discard_outdated_log(disk, &log_path)?;
             }
-        } else if let Some(absent) = replaced.iter().find(|it| !it.pin.is_deleted()) {
+        } else if let Some(absent) =
+            replaced.iter().find(|it| !it.pin.is_deleted() && !it.is_remounted())
+        {
             let path = absent.pin.get_path();
             bail!("directory {path:?} was unmounted, renamed or replaced; {OUTAGE_ADVICE}");
         } else {
@@ -275,6 +278,15 @@ pub(crate) fn compute_mount_id(path: &Path) -> io::Result<u64> {
     let identity = (boot_id, metadata.dev(), metadata.ino());
     let digest = Digest::hash_value("kiravale/directory-id/v2", &identity);
     Ok(u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])))
+}
+
+impl StateDirectory {
+    /// Returns whether its path names the same directory under another device number. Without a creation
+    /// time, the root of any other volume would have the same id.
+    fn is_remounted(&self) -> bool {
+        let id @ (_, created_at) = self.first_use.id;
+        created_at.is_some() && read_directory_id(self.pin.get_path()).is_ok_and(|it| it == id)
+    }
 }
 
 fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {
