@@ -158,6 +158,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "find_first_requests" => {
             assert!(client.find_first_requests(&request_ids, end).await?[0].is_some());
         }
+        "find_first_entries" => {
+            assert!(client.find_first_entries(&request_ids, end).await?[0].is_some());
+        }
         _ => return Err(format!("method {method} has no case").into()),
     }
     Ok(())

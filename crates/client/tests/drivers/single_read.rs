@@ -144,6 +144,7 @@ async fn print_result(
         }
         "find_requests" => print_value(client.find_requests(&request_ids, end).await?),
         "find_first_requests" => print_value(client.find_first_requests(&request_ids, end).await?),
+        "find_first_entries" => print_value(client.find_first_entries(&request_ids, end).await?),
         "update_validator_set" => {
             client.update_validator_set().await;
             print_value(client.get_consortium().get_set_number());
