@@ -17,3 +17,5 @@ seal, and asks another source. That alone is no fix, because every source may la
 **Tests.** `source_that_imported_a_seal_ends_its_range_there`, and with the real binary of 0.4.0 `test_release_0_4_0_activates_this_one_and_then_the_next`.
 
 K700, a timeout in one run of the promise check, may have had this cause. That run was not traced or repeated.
+
+**Reproduction.** Both scripts pass with one adaptation: they approve protocol 6, because a new ledger has protocol 5.

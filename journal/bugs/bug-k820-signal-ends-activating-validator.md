@@ -15,3 +15,5 @@ The signal then acts as a crash, and the next start executes the activated binar
 **Cost.** The node depends on `nix`, because `rustix` has no stable call for the signal mask.
 
 **Test.** `test_signals_during_the_execution_reach_the_new_binary` stages a wrapper that signals itself before the new binary starts.
+
+**Reproduction.** The script of the signal passes with one adaptation: it approves protocol 6, because a new ledger has protocol 5.

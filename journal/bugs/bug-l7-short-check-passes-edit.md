@@ -19,3 +19,5 @@ cover the two layers.
 change during that read causes a second one. Commits continue meanwhile.
 
 **Not changed.** A read is still reused for 2n times its duration within one BFT epoch ([K2](bug-k2-edit-after-the-read.md)).
+
+**Reproduction.** The script of K816 passes with one adaptation: a log line without the deleted field `is_short` counts as a whole check.
