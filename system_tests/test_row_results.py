@@ -10,6 +10,8 @@ from uuid import UUID, uuid4
 
 from system_tests.gateway import find_free_port
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from system_tests.test_confidentiality import register_key
+from system_tests.test_encryption_keys import pass_action, register_auditor_key
 from system_tests.test_keys import PIN, build_uri
 
 Row = dict[str, Any]
@@ -243,3 +245,27 @@ def test_a_competitor_does_not_pass_the_rows_before_a_refused_one(devnet: Devnet
     process, results = submit_rows(devnet, [rejected, *chain, *rivals])
     assert process.returncode == 5
     assert [it["position"] is not None for it in results[-3:]] == [True, False, False]
+
+
+def test_an_after_far_behind_a_recorded_update_with_a_failed_base_fails(devnet: Devnet) -> None:
+    updates = [build_row(f"far-{it}", stream="far", expected_version=it) for it in range(2)]
+    assert submit_rows(devnet, updates)[0].returncode == 0
+    others = [build_row(f"far-other-{index}") for index in range(3000)]
+    refused = build_row("far-1")
+    rows = [updates[0] | {"payload": "edited"}, updates[1], *others, refused]
+    rows.append(build_row("far-last", after=refused["request_id"]))
+    process, results = submit_rows(devnet, rows)
+    expected = [False, *[True] * (1 + len(others)), False, False]
+    assert [it["position"] is not None for it in results] == expected, process.stderr
+
+
+def test_a_rejected_row_needs_no_key_of_its_removed_recipient(new_devnet: Devnet) -> None:
+    devnet = new_devnet
+    options = (register_key(devnet, 0), "--recipients=auditor-0")
+    register_auditor_key(devnet, "auditor-0")
+    rows = [build_row("removed", stream="removed", expected_version=7), build_row("removed")]
+    first_process, first_results = submit_rows(devnet, rows, *options)
+    pass_action(devnet, "propose", "remove-auditor", "auditor-0")
+    process, results = submit_rows(devnet, rows, *options)
+    assert (first_process.returncode, process.returncode) == (5, 5), process.stderr
+    assert results == first_results

@@ -17,8 +17,13 @@ pub struct Admission<'a, T> {
     predecessor_ids: &'a HashSet<RequestId>,
     /// Those of `predecessor_ids` that are rows so far.
     predecessors: HashMap<RequestId, Predecessor>,
-    /// The trade of each released row that may fail, until it has a result.
+    /// The trade of each released row that may fail, until it has a result. It omits an id that has an
+    /// entry: the certificate of such an update does not show that its base, and so its trade, has succeeded.
     fallible_rows: HashMap<RequestId, String>,
+    /// After a failure, that may also hold for a row that a concurrent run has recorded.
+    has_failure: bool,
+    /// Whether a predecessor has got its result since the last [`Admission::release_rows`].
+    is_release_due: bool,
     /// For each trade, the number of its rows that may fail or have failed.
     fallible_counts: HashMap<String, usize>,
     /// In file order.
@@ -51,6 +56,8 @@ impl<'a, T> Admission<'a, T> {
             predecessor_ids,
             predecessors: HashMap::new(),
             fallible_rows: HashMap::new(),
+            has_failure: false,
+            is_release_due: false,
             fallible_counts: HashMap::new(),
             held_rows: Vec::new(),
             held_trades: HashSet::new(),
@@ -95,21 +102,19 @@ impl<'a, T> Admission<'a, T> {
             return None;
         }
         if may_fail {
-            self.fallible_rows.insert(*request_id, trade_id.clone());
+            if state == RowState::Absent {
+                self.fallible_rows.insert(*request_id, trade_id.clone());
+            }
             *self.fallible_counts.entry(trade_id.clone()).or_default() += 1;
         }
         Some(AdmittedRow { record, is_refused, data })
     }
 
-    /// Takes the result of the row with `request_id`, and returns the held rows that are now admitted. With
-    /// `has_record`, its id has a record, and with `is_success`, that is the row's.
-    pub fn complete_row(
-        &mut self,
-        request_id: RequestId,
-        has_record: bool,
-        is_success: bool,
-    ) -> Vec<AdmittedRow<T>> {
-        if let Some(trade_id) = self.fallible_rows.remove(&request_id).filter(|_| is_success) {
+    /// Takes the result of the row with `request_id`. With `has_record`, its id has a record, and with `is_success`, that is the row's.
+    pub fn complete_row(&mut self, request_id: RequestId, has_record: bool, is_success: bool) {
+        self.has_failure |= !is_success;
+        if let Some(trade_id) = self.fallible_rows.remove(&request_id).filter(|_| !self.has_failure)
+        {
             let count =
                 self.fallible_counts.get_mut(&trade_id).expect("it counts each fallible row");
             *count -= 1;
@@ -120,9 +125,17 @@ impl<'a, T> Admission<'a, T> {
         let Some(predecessor @ Predecessor::Undecided { .. }) =
             self.predecessors.get_mut(&request_id)
         else {
-            return Vec::new();
+            return;
         };
         *predecessor = if has_record { Predecessor::Recorded } else { Predecessor::Unrecorded };
+        self.is_release_due = true;
+    }
+
+    /// Returns the held rows that are now admitted. It visits all of them, so call it once for many results.
+    pub fn release_rows(&mut self) -> Vec<AdmittedRow<T>> {
+        if !std::mem::take(&mut self.is_release_due) {
+            return Vec::new();
+        }
         self.held_trades.clear();
         self.held_streams.clear();
         let rows = std::mem::take(&mut self.held_rows).into_iter();

@@ -259,7 +259,10 @@ async fn submit_rows(
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
         let request_id = states.get_request_id(checked.rows[index].request_id);
-        admission.complete_row(request_id, has_record, is_success).into_iter().for_each(send_row);
+        admission.complete_row(request_id, has_record, is_success);
+        if outcomes.is_empty() {
+            admission.release_rows().into_iter().for_each(send_row);
+        }
         scheduler.complete_row(assignment);
         progress_bar.inc(1);
     }

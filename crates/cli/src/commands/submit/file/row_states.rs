@@ -63,7 +63,10 @@ impl RowStates {
     }
 }
 
-async fn look_up_rows(connection: &Connection, request_ids: &[RequestId]) -> Result<Vec<RowState>> {
+pub async fn look_up_rows(
+    connection: &Connection,
+    request_ids: &[RequestId],
+) -> Result<Vec<RowState>> {
     let entry_states =
         Lookup::new(connection).with_rejections().find_recorded_ids(request_ids).await?;
     let entry_ids = request_ids.iter().zip(&entry_states).filter(|it| *it.1).map(|it| *it.0);
