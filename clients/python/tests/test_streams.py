@@ -267,3 +267,79 @@ def test_a_skipped_update_that_was_never_sent_is_no_source_of_a_version(
         client.skip_failed_records(client.get_failed_request_ids())
         with pytest.raises(FormatError, match="version_observed"):
             client.submit(second)
+
+
+@pytest.mark.parametrize(
+    "source_name",
+    [
+        "waiting-source",
+        pytest.param(
+            "waiting-0",
+            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K966"),
+        ),
+    ],
+)
+def test_a_batch_of_waiting_updates_does_not_block_their_predecessor(
+    devnet: Devnet, source_name: str
+) -> None:
+    async def submit_updates() -> None:
+        config = ClientConfig(max_pending_requests=8)
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
+            batch = asyncio.ensure_future(client.submit_many(records))
+            try:
+                await asyncio.wait_for(client.submit(source), timeout_s)
+                await batch
+            finally:
+                batch.cancel()
+
+    timeout_s = 60 if source_name == "waiting-source" else 3
+    source = build_record(StreamUpdate(source_name))
+    records = [
+        replace(build_record(StreamUpdate(f"waiting-{it}")), after=source.request_id)
+        for it in range(100)
+    ]
+    asyncio.run(submit_updates())
+
+
+def test_an_append_does_not_pass_a_creation_with_a_wrong_type(devnet: Devnet) -> None:
+    create_rival_streams(devnet, "wrong type")
+    text_payload: Any = "text"
+    with devnet.open_client() as client:
+        with pytest.raises(TypeError):
+            client.submit(
+                replace(build_record(StreamUpdate("wrong type", 0)), payload=text_payload)
+            )
+        with pytest.raises(PredecessorFailedError):
+            client.submit(build_record(StreamUpdate("wrong type")))
+
+
+def test_the_unsent_retry_of_a_recorded_update_blocks_no_append(devnet: Devnet) -> None:
+    creation = build_record(StreamUpdate("unsent retry", 0))
+    invalid = replace(build_record(), trade_id="invalid ")
+    with devnet.open_client() as client:
+        client.submit(creation)
+        for _ in range(2):
+            with pytest.raises(FormatError):
+                client.submit_many([invalid, *(build_record() for _ in range(200)), creation])
+            client.submit(build_record(StreamUpdate("unsent retry")))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K971")
+def test_after_covers_the_content_of_a_record_without_streams(devnet: Devnet) -> None:
+    source = build_record()
+    with devnet.open_client() as client:
+        client.submit(source)
+        with pytest.raises(ConflictError):
+            client.submit(replace(source, payload=b"changed"))
+        with pytest.raises(PredecessorFailedError):
+            client.submit(replace(build_record(StreamUpdate("plain", 0)), after=source.request_id))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K971")
+def test_both_spellings_of_an_owner_share_the_order_of_a_stream(devnet: Devnet) -> None:
+    with devnet.open_client() as client:
+        client.submit(build_record(StreamUpdate("@member-0/quoted", 0)))
+        with pytest.raises(StreamRejectedError):
+            client.submit(build_record(StreamUpdate("@member-0/quoted", 0)))
+        with pytest.raises(PredecessorFailedError):
+            client.submit(build_record(StreamUpdate('@"member-0"/quoted')))

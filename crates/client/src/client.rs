@@ -304,7 +304,10 @@ impl Client {
 
     pub(crate) async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
         let permit = match record.after {
-            None => self.0.capacity.acquire_permit().await,
+            None => {
+                let wait_guard = self.0.chains.wait_graph.add_call(record.request_id, None);
+                self.0.capacity.admit_independent_record(wait_guard).await.into()
+            }
             Some(_) => {
                 record.check_after()?;
                 let mut admission = Admission::new(self.0.chains.clone(), Arc::new(record.clone()));
@@ -325,7 +328,10 @@ impl Client {
                 consortium.check_author(signer.get_public_key(), request.get_kind())?;
                 request.get_kind().check_trade_id(request.get_trade_id())?;
                 request.verify_payload()?;
-                let permit = self.0.capacity.try_acquire_permit();
+                let after = request.get_after().filter(|it| !it.is_label());
+                let wait_guard =
+                    self.0.chains.wait_graph.add_call(request.get_key().request_id, after);
+                let permit = self.0.capacity.try_acquire_permit(wait_guard);
                 permit.ok_or(Error::QueueFull(config.max_pending_requests))
             });
         match permit {

@@ -1,5 +1,6 @@
 """Converts between the SDK's types and the tuples of crates/python/src/values.rs."""
 
+import dataclasses
 import functools
 import itertools
 import json
@@ -60,11 +61,17 @@ def encode_record(record: Record) -> EncodedRecord:
 
 
 def encode_unsent_record(record: Record) -> EncodedRecord:
-    """Of a record that cannot be encoded, it returns an invalid one with the same id."""
+    """Of a record that cannot be encoded, it returns an invalid one with its id and streams."""
     try:
         return encode_record(record)
     except (TypeError, errors.FormatError):
-        return encode_record(Record(EntryKind.PAYMENT_RELEASE, "", b"", record.request_id))
+        invalid = Record(
+            EntryKind.PAYMENT_RELEASE, "", b"", record.request_id, version_observed=True
+        )
+    try:
+        return encode_record(dataclasses.replace(invalid, streams=record.streams))
+    except (TypeError, errors.FormatError):
+        return encode_record(invalid)
 
 
 def _encode_update(update: StreamUpdate) -> dict[str, object]:

@@ -35,14 +35,23 @@ impl Capacity {
         }
     }
 
+    /// Returns the permit of a record without a predecessor, which keeps `wait_guard`.
+    pub async fn admit_independent_record(&self, wait_guard: WaitGuard) -> CallPermit {
+        CallPermit {
+            wait_guard: Some(wait_guard),
+            ..CallPermit::new(acquire_one(self.permits.clone()).await, None)
+        }
+    }
+
     /// Permits are granted in the order of the first polls.
     pub fn acquire_permit(&self) -> impl Future<Output = Arc<CallPermit>> + use<> {
         let permits = self.permits.clone();
         async move { CallPermit::new(acquire_one(permits).await, None).into() }
     }
 
-    pub fn try_acquire_permit(&self) -> Option<Arc<CallPermit>> {
-        Some(CallPermit::new(self.permits.clone().try_acquire_owned().ok()?, None).into())
+    pub fn try_acquire_permit(&self, wait_guard: WaitGuard) -> Option<Arc<CallPermit>> {
+        let permit = CallPermit::new(self.permits.clone().try_acquire_owned().ok()?, None);
+        Some(CallPermit { wait_guard: Some(wait_guard), ..permit }.into())
     }
 
     /// A record with a predecessor needs a part of the waiting share, until it would wait for none.

@@ -125,7 +125,7 @@ impl UpdateTask {
         let Ok(attempt) = attempt else { return };
         let (outcome, state) = tokio::select! {
             biased;
-            result = self.await_outcome(attempt) => result,
+            result = self.await_final_outcome(attempt) => result,
             _ = lifetime.changed() => (Err(Error::Closed), AdmissionState::Admitted),
         };
         let refusal = match state {
@@ -153,6 +153,23 @@ impl UpdateTask {
         match unconstrained(self.admission.find_route(true)).now_or_never() {
             Some(Ok(route)) => self.send_request(&route).await,
             _ => Ok(None),
+        }
+    }
+
+    async fn await_final_outcome(&mut self, attempt: Option<Attempt>) -> (Outcome, AdmissionState) {
+        match self.await_outcome(attempt).await {
+            (
+                Err(error @ (Error::PredecessorFailed | Error::VersionSource(_) | Error::Expired)),
+                state,
+            ) if self.admission.is_retry => {
+                self.admission.await_earlier_calls().await;
+                let outcome = look_up_outcome(&self.chains, &self.record, error.clone()).await;
+                match state {
+                    AdmissionState::Refused(_) => (outcome, state),
+                    _ => (outcome, AdmissionState::Refused(Refusal::Failed(error))),
+                }
+            }
+            result => result,
         }
     }
 

@@ -45,7 +45,7 @@ pub(crate) struct Admission {
     pub(super) batch_predecessors: Vec<BatchPredecessors>,
     pub(super) named_call: Option<NamedCall>,
     /// Whether an earlier call with its id was pending at its start.
-    pub(super) is_retry: bool,
+    pub is_retry: bool,
     /// Whether it may get [`Refusal::Expected`].
     pub needs_lookup: bool,
     wait_guard: WaitGuard,
@@ -81,14 +81,15 @@ pub(crate) enum Refusal {
 impl Admission {
     /// Returns the admission of a record that depends on no other call.
     pub fn new(chains: Arc<Chains>, record: Arc<Record>) -> Self {
+        let wait_guard = chains.wait_graph.add_call(record.request_id, record.after);
         Self {
-            wait_guard: chains.wait_graph.add_call(record.request_id, record.after),
+            is_retry: wait_guard.has_earlier_call(),
+            wait_guard,
             batch_predecessors: vec![BatchPredecessors::default(); record.streams.len()],
             chains,
             record,
             number: None,
             named_call: None,
-            is_retry: false,
             needs_lookup: false,
             start_time: Instant::now(),
             source_versions: None,
@@ -114,6 +115,15 @@ impl Admission {
     pub async fn await_predecessors(&mut self) {
         if self.find_route(false).await.is_ok_and(|route| route.awaits_after) {
             _ = self.await_source().await;
+        }
+    }
+
+    /// Waits until no earlier call with its id is pending. Such a call can still record that id.
+    pub async fn await_earlier_calls(&self) {
+        let mut delay = MIN_POLL_DELAY;
+        while self.wait_guard.has_earlier_call() {
+            sleep(delay).await;
+            delay = RETRY_DELAY.min(2 * delay);
         }
     }
 
@@ -203,13 +213,12 @@ impl Admission {
         may_link: bool,
         route: &mut Route,
     ) -> Result<bool, Refusal> {
-        // An update of a later version with an `after` may follow this one through another client.
-        let may_be_successor = |call: &UpdateCall| {
-            let next_version = update.expected_version.map(|it| it.saturating_add(1));
-            call.after.is_some() && call.versions.get_version(&update.name) > next_version
-        };
-        if let Some(competitor) = competitor.filter(|it| !may_be_successor(it)) {
-            self.await_earlier_call(&competitor, None, false, route).await?;
+        let mut competitor = competitor.zip(self.number);
+        while let Some((last_call, end_number)) = &mut competitor
+            && let Some(call) = self.find_competitor(update, last_call, *end_number)
+        {
+            self.await_earlier_call(&call, None, false, route).await?;
+            *end_number = call.number;
         }
         let Some(base) = base else { return Ok(false) };
         match self.await_earlier_call(&base, None, may_link, route).await? {
@@ -217,6 +226,28 @@ impl Admission {
             Some(UpdateResult::Recorded(_)) => Ok(true),
             Some(UpdateResult::Undecided(_)) => Err(Refusal::Failed(Error::PredecessorFailed)),
             Some(_) => Err(Refusal::Diverged),
+        }
+    }
+
+    /// Returns the last pending call before `end_number` that `update` must not overtake in the batch of `competitor`.
+    fn find_competitor(
+        &self,
+        update: &StreamUpdate,
+        competitor: &UpdateCall,
+        end_number: u64,
+    ) -> Option<Arc<UpdateCall>> {
+        let next_version = update.expected_version.map(|it| it.saturating_add(1));
+        let is_ignored = |earlier: &OrderedUpdate| {
+            let OrderedUpdate::Pending(call) = earlier else { return true };
+            call.batch_number != competitor.batch_number
+                || self.successor_numbers.contains(&call.number)
+                // An update of a later version with an `after` may follow this one through another client.
+                || call.after.is_some() && call.versions.get_version(&update.name) > next_version
+        };
+        let order = &self.chains.state.lock().updates.stream_order;
+        match order.find_previous(&update.name, end_number, is_ignored)? {
+            OrderedUpdate::Pending(call) => Some(call),
+            OrderedUpdate::Completed(_) => None,
         }
     }
 
@@ -247,16 +278,14 @@ impl Admission {
         let is_unstated = update.expected_version.is_none() && !self.record.version_observed;
         let number = self.number.filter(|_| is_unstated)?;
         let index = &self.chains.state.lock().updates;
-        match index
-            .stream_order
-            .find_previous(&update.name, number, |it| self.successor_numbers.contains(&it))?
-        {
+        let is_ignored = |earlier: &OrderedUpdate| match earlier {
+            OrderedUpdate::Pending(call) => self.successor_numbers.contains(&call.number),
+            OrderedUpdate::Completed(completed) => completed
+                .get_failed_id()
+                .is_some_and(|id| id == self.record.request_id || index.is_recorded(id)),
+        };
+        match index.stream_order.find_previous(&update.name, number, is_ignored)? {
             OrderedUpdate::Completed(CompletedUpdate::Recorded) => None,
-            OrderedUpdate::Completed(CompletedUpdate::Failed(id))
-                if id == self.record.request_id || index.is_recorded(id) =>
-            {
-                None
-            }
             previous => Some(previous),
         }
     }
@@ -323,11 +352,10 @@ impl Admission {
         }
     }
 
-    /// Returns whether one of `request_ids` is neither in the ledger nor a pending update of the client.
+    /// Returns whether one of `request_ids` is neither in the ledger nor a pending call of the client.
     async fn has_missing_record(&self, request_ids: Vec<RequestId>) -> Result<bool, Refusal> {
         for request_id in request_ids {
-            let call = self.chains.state.lock().updates.find_call(request_id, u64::MAX);
-            if !matches!(call, Some(NamedCall::Pending(_)))
+            if !self.chains.wait_graph.contains_call(request_id)
                 && self.find_entry(request_id).await?.is_none()
             {
                 return Ok(true);

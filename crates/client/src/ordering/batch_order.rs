@@ -13,6 +13,8 @@ const MIN_PRUNING_LENGTH: usize = 1024;
 /// The last update of each stream.
 #[derive(Default)]
 pub(crate) struct BatchOrder {
+    /// The number of its first call.
+    pub(super) number: Option<u64>,
     streams: HashMap<String, LastUpdate>,
     /// The number of streams at which [`BatchOrder::prune_streams`] is next due.
     pruning_length: usize,

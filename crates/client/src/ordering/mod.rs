@@ -177,7 +177,7 @@ impl Chains {
                 state.last_number,
                 record.clone().into(),
                 false,
-                true,
+                None,
                 self,
             );
             let rows = RowPredecessors::find_rows(&state.rows, record);
@@ -207,7 +207,13 @@ impl Chains {
             admission.number = Some(*last_number);
             admission.named_call = record.after.and_then(|it| updates.find_call(it, *last_number));
             let has_base = bases().next().is_some();
-            updates.insert_call(*last_number, record.clone(), has_base, false, self)
+            updates.insert_call(
+                *last_number,
+                record.clone(),
+                has_base,
+                Some(*batch.number.get_or_insert(*last_number)),
+                self,
+            )
         };
         sender.predecessor_ids = bases().map(|it| it.request_id).chain(record.after).collect();
         let has_base = |update: &_| batch.find_predecessors(update).base.is_some();
@@ -218,7 +224,6 @@ impl Chains {
             // The refusal of a version tells the caller that no order of calls applies to this record.
             sender.publish_result(UpdateResult::Invalid, after_check.is_ok());
         }
-        admission.is_retry = sender.is_retry();
         after_check.and(source_check).map(|()| (admission, sender))
     }
 

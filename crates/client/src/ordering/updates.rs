@@ -63,6 +63,8 @@ pub(super) struct UpdateCall {
     pub after: Option<RequestId>,
     /// Whether it builds on an update of its batch.
     pub has_base: bool,
+    /// The number of the first call of its batch. A row has `None`.
+    pub batch_number: Option<u64>,
     /// Whether its id was pending or recorded at its start. If it is recorded, its stream has no new update.
     pub is_repeated: bool,
     /// The versions that it makes if it is recorded, with 0 where it expects none.
@@ -177,7 +179,7 @@ impl UpdateIndex {
         number: u64,
         record: Arc<Record>,
         has_base: bool,
-        is_row: bool,
+        batch_number: Option<u64>,
         chains: &Arc<Chains>,
     ) -> ResultSender {
         let ((result_sender, result), (progress_sender, progress)) =
@@ -190,13 +192,14 @@ impl UpdateIndex {
             request_id: record.request_id,
             after: record.after,
             has_base,
+            batch_number,
             is_repeated: self.pending_calls.contains_key(&record.request_id)
                 || self.is_recorded(record.request_id),
             versions: Versions(record.streams.iter().map(get_version).collect()),
             progress,
             result: result.then(|it| ready(it.unwrap_or(UpdateResult::Invalid))).boxed().shared(),
         });
-        let mut hidden_call = None;
+        let (mut hidden_call, is_row) = (None, batch_number.is_none());
         if !is_row {
             record.streams.iter().for_each(|it| self.stream_order.insert_call(&it.name, &call));
             hidden_call = self.pending_calls.insert(record.request_id, call.clone());
@@ -224,7 +227,9 @@ impl UpdateIndex {
                 self.recorded_versions.insert_value(call.request_id, versions.clone());
             }
             _ => {
-                self.recorded_versions.remove_value(&call.request_id);
+                if !matches!(result, UpdateResult::Undecided(_)) {
+                    self.recorded_versions.remove_value(&call.request_id);
+                }
                 self.failures.insert_value(call.request_id, (call.number, result.clone()));
             }
         }
@@ -232,11 +237,6 @@ impl UpdateIndex {
 }
 
 impl ResultSender {
-    /// Returns whether an earlier call with its id was pending at its start.
-    pub(super) fn is_retry(&self) -> bool {
-        self.hidden_call.is_some()
-    }
-
     pub fn set_progress(&self, progress: Progress) {
         self.progress.send_replace(progress);
     }
@@ -292,6 +292,7 @@ impl ResultSender {
         let completed = match &result {
             _ if is_transparent => None,
             UpdateResult::Recorded(_) if call.is_repeated => None,
+            UpdateResult::Undecided(_) if index.is_recorded(call.request_id) => None,
             UpdateResult::Recorded(_) => Some(CompletedUpdate::Recorded),
             UpdateResult::Rejected | UpdateResult::Undecided(_) | UpdateResult::Invalid
                 if !is_conditional =>
@@ -300,8 +301,17 @@ impl ResultSender {
             }
             _ => Some(CompletedUpdate::Failed(call.request_id)),
         };
-        for StreamUpdate { name, .. } in &record.streams {
-            index.stream_order.complete_call(name, call.number, completed);
+        let UpdateIndex { stream_order, recorded_versions, .. } = index;
+        for StreamUpdate { name, expected_version, .. } in &record.streams {
+            let completed = completed.map(|it| match it {
+                CompletedUpdate::Failed(id) if expected_version.is_none() => {
+                    CompletedUpdate::FailedAppend(id)
+                }
+                _ => it,
+            });
+            stream_order.complete_call(name, call.number, completed, |id| {
+                recorded_versions.get_value(&id).is_some()
+            });
         }
         index.store_result(call, &result);
         if index.pending_calls.get(&call.request_id).is_some_and(|it| it.number == call.number) {

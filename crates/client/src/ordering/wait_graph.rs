@@ -1,6 +1,7 @@
 //! Which record each call of a client waits for.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use kiravale_types::RequestId;
@@ -12,8 +13,8 @@ pub(crate) struct WaitGraph(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// For each id, the last guard that has set its edge, and the id that it waits for.
-    edges: HashMap<RequestId, (u64, RequestId)>,
+    /// The calls with each id, in the order of their guards' numbers, and the id that each waits for.
+    calls: HashMap<RequestId, Vec<(u64, Option<RequestId>)>>,
     /// For each id that a call looks up, a channel that signals the end of a call with that id.
     signals: HashMap<RequestId, watch::Sender<()>>,
     last_number: u64,
@@ -42,16 +43,19 @@ impl WaitGraph {
         let state = &mut *self.0.lock();
         state.last_number += 1;
         let number = state.last_number;
-        let after_signal = after.map(|after| {
-            state.edges.insert(request_id, (number, after));
-            state.signals.entry(after).or_default().subscribe()
-        });
+        state.calls.entry(request_id).or_default().push((number, after));
+        let after_signal = after.map(|after| state.signals.entry(after).or_default().subscribe());
         WaitGuard { graph: self.clone(), number, request_id, after, after_signal }
     }
 
     pub fn get_entry_count(&self) -> usize {
         let state = self.0.lock();
-        state.edges.len() + state.signals.len()
+        state.signals.len() + state.calls.len()
+    }
+
+    /// Returns whether a call with `request_id` is pending.
+    pub fn contains_call(&self, request_id: RequestId) -> bool {
+        self.0.lock().calls.contains_key(&request_id)
     }
 }
 
@@ -59,14 +63,19 @@ impl WaitGuard {
     /// Follows the edges from `start` to this call's id, or else to an id that waits for none. Returns
     /// `None` if they end in a cycle of other calls.
     pub(super) fn find_path_end(&self, start: RequestId) -> Option<RequestId> {
-        let (edges, mut id) = (&self.graph.0.lock().edges, start);
-        for _ in 0..=edges.len() {
-            match edges.get(&id) {
-                Some(&(_, next_id)) if id != self.request_id => id = next_id,
+        let (calls, mut id) = (&self.graph.0.lock().calls, start);
+        for _ in 0..=calls.len() {
+            match calls.get(&id).and_then(|it| it.iter().rev().find_map(|it| it.1)) {
+                Some(next_id) if id != self.request_id => id = next_id,
                 _ => return Some(id),
             }
         }
         None
+    }
+
+    /// Returns whether an earlier call with its id is pending.
+    pub(super) fn has_earlier_call(&self) -> bool {
+        self.graph.0.lock().calls[&self.request_id][0].0 != self.number
     }
 
     pub(super) fn subscribe_to_after(&self) -> Option<watch::Receiver<()>> {
@@ -78,24 +87,22 @@ impl WaitGuard {
     }
 
     pub(super) fn set_edge(&self, target: RequestId) -> EdgeGuard<'_> {
-        self.replace_edge(&mut self.graph.0.lock(), Some(target));
+        self.replace_edge(Some(target));
         EdgeGuard(self)
     }
 
-    /// It keeps the edge of a later call with the same id.
-    fn replace_edge(&self, state: &mut State, target: Option<RequestId>) {
-        if state.edges.get(&self.request_id).is_none_or(|it| it.0 <= self.number) {
-            match target {
-                Some(target) => state.edges.insert(self.request_id, (self.number, target)),
-                None => state.edges.remove(&self.request_id),
-            };
-        }
+    fn replace_edge(&self, target: Option<RequestId>) {
+        let calls = &mut self.graph.0.lock().calls;
+        let call = calls
+            .get_mut(&self.request_id)
+            .and_then(|it| it.iter_mut().find(|it| it.0 == self.number));
+        call.expect("a call is listed until its guard is dropped").1 = target;
     }
 }
 
 impl Drop for EdgeGuard<'_> {
     fn drop(&mut self) {
-        self.0.replace_edge(&mut self.0.graph.0.lock(), self.0.after);
+        self.0.replace_edge(self.0.after);
     }
 }
 
@@ -103,7 +110,12 @@ impl Drop for WaitGuard {
     fn drop(&mut self) {
         let state = &mut *self.graph.0.lock();
         self.after_signal = None;
-        self.replace_edge(state, None);
+        if let Entry::Occupied(mut numbers) = state.calls.entry(self.request_id) {
+            numbers.get_mut().retain(|it| it.0 != self.number);
+            if numbers.get().is_empty() {
+                numbers.remove();
+            }
+        }
         if let Some(signal) = state.signals.get(&self.request_id) {
             signal.send_replace(());
         }

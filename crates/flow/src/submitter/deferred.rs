@@ -2,7 +2,7 @@
 //!
 //! A *root* is one whose predecessor is not deferred too. Of the roots with the same predecessor, a few are
 //! resent by time, and the others once one is recorded. Each other request follows its predecessor, so a
-//! sequence that was submitted in any order needs one more round. All resends share one window.
+//! sequence that was submitted in any order needs one more round. The small resends share one window, and the large ones another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,17 +22,20 @@ const MAX_PROBE_COUNT: usize = 8;
 /// The initial window, which one request may exceed. A link of 2 Mbit/s carries it in a quarter of a second.
 const MIN_WINDOW_BYTES: u64 = 64 << 10;
 
+/// A round of resends takes a round trip for each window, so smaller requests must not queue behind such ones.
+const MIN_LARGE_BYTES: u64 = 16 << 10;
+
 /// Each `u64` key is a sequence number.
 #[derive(Default)]
 pub(super) struct DeferredRequests {
     requests: BTreeMap<u64, Deferred>,
     by_id: BTreeSet<(RequestId, u64)>,
     by_predecessor: BTreeSet<(Option<RequestId>, u64)>,
-    /// The requests that wait only for the window.
-    due: BTreeMap<DueKey, u64>,
+    /// The requests that wait only for their window, by [`get_size_class`] like `resent_bytes`.
+    due: [BTreeMap<DueKey, u64>; 2],
     last_due_number: u64,
     /// The size of the resends without a reply.
-    resent_bytes: u64,
+    resent_bytes: [u64; 2],
     /// Their number for each predecessor. It has no element that is zero.
     resend_counts: BTreeMap<Option<RequestId>, usize>,
     /// The growth of the window: the size of the recorded resends, less that of the refused ones.
@@ -43,6 +46,7 @@ struct Deferred {
     request_id: RequestId,
     predecessor: Option<RequestId>,
     attempt: u16,
+    size_class: usize,
     remaining_tick_count: i8,
     due_key: Option<DueKey>,
 }
@@ -65,13 +69,19 @@ impl DeferredRequests {
     }
 
     pub fn insert_request(&mut self, sequence: u64, request: &impl PendingRequest, attempt: u16) {
-        if self.is_empty() && self.resent_bytes == 0 {
+        if self.is_empty() && self.resent_bytes == [0; 2] {
             self.extra_window_bytes = 0;
         }
         let (request_id, predecessor) = (request.get_request_id(), request.get_predecessor());
         let remaining_tick_count = 1 << attempt.saturating_sub(1).min(MAX_DOUBLING_COUNT);
-        let deferred =
-            Deferred { request_id, predecessor, attempt, remaining_tick_count, due_key: None };
+        let deferred = Deferred {
+            request_id,
+            predecessor,
+            attempt,
+            size_class: get_size_class(request),
+            remaining_tick_count,
+            due_key: None,
+        };
         self.requests.insert(sequence, deferred);
         self.by_id.insert((request_id, sequence));
         self.by_predecessor.insert((predecessor, sequence));
@@ -81,7 +91,7 @@ impl DeferredRequests {
         let Some(deferred) = self.requests.remove(&sequence) else { return };
         self.by_id.remove(&(deferred.request_id, sequence));
         self.by_predecessor.remove(&(deferred.predecessor, sequence));
-        deferred.due_key.iter().for_each(|key| _ = self.due.remove(key));
+        deferred.due_key.iter().for_each(|key| _ = self.due[deferred.size_class].remove(key));
     }
 
     pub fn contains_predecessor(&self, request: &impl PendingRequest) -> bool {
@@ -96,12 +106,12 @@ impl DeferredRequests {
     }
 
     pub fn start_resend(&mut self, request: &impl PendingRequest) {
-        self.resent_bytes += request.get_byte_count();
+        self.resent_bytes[get_size_class(request)] += request.get_byte_count();
         *self.resend_counts.entry(request.get_predecessor()).or_default() += 1;
     }
 
     pub fn end_resend(&mut self, request: &impl PendingRequest, is_refused: bool) {
-        self.resent_bytes -= request.get_byte_count();
+        self.resent_bytes[get_size_class(request)] -= request.get_byte_count();
         if let Some(count) =
             self.resend_counts.remove(&request.get_predecessor()).filter(|&it| it > 1)
         {
@@ -128,8 +138,12 @@ impl DeferredRequests {
 
     /// Returns the next request to resend, if the window has room.
     pub fn take_due_request(&mut self) -> Option<u64> {
-        while self.resent_bytes < MIN_WINDOW_BYTES + self.extra_window_bytes {
-            let ((cause, _), sequence) = self.due.pop_first()?;
+        (0..self.due.len()).find_map(|size_class| self.take_due_of_class(size_class))
+    }
+
+    fn take_due_of_class(&mut self, size_class: usize) -> Option<u64> {
+        while self.resent_bytes[size_class] < MIN_WINDOW_BYTES + self.extra_window_bytes {
+            let ((cause, _), sequence) = self.due[size_class].pop_first()?;
             let deferred = self.requests.get_mut(&sequence).expect("a due request is deferred");
             deferred.due_key = None;
             if cause != ResendCause::Predecessor || !contains_id(&self.by_id, deferred.predecessor)
@@ -204,8 +218,12 @@ impl DeferredRequests {
         if deferred.due_key.is_none_or(|key| key.0 > cause) {
             self.last_due_number += 1;
             let key = (cause, self.last_due_number);
-            deferred.due_key.replace(key).iter().for_each(|key| _ = self.due.remove(key));
-            self.due.insert(key, sequence);
+            deferred
+                .due_key
+                .replace(key)
+                .iter()
+                .for_each(|key| _ = self.due[deferred.size_class].remove(key));
+            self.due[deferred.size_class].insert(key, sequence);
         }
     }
 
@@ -213,6 +231,10 @@ impl DeferredRequests {
         let id = Some(request_id);
         self.by_predecessor.range((id, 0)..=(id, u64::MAX)).map(|&(_, sequence)| sequence)
     }
+}
+
+fn get_size_class(request: &impl PendingRequest) -> usize {
+    usize::from(request.get_byte_count() >= MIN_LARGE_BYTES)
 }
 
 fn contains_id(by_id: &BTreeSet<(RequestId, u64)>, id: Option<RequestId>) -> bool {

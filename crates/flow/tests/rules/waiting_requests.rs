@@ -42,6 +42,8 @@ struct Scenario {
     submitted_at_ms: u64,
     /// Whether that request names a recorded predecessor.
     has_recorded_predecessor: bool,
+    /// Until then that predecessor is missing too.
+    predecessor_at_ms: u64,
     /// How long a request occupies the client's uplink.
     upload_ms: u64,
     /// Whether the waiting requests have 200 kB instead of 1 kB.
@@ -104,7 +106,7 @@ impl Scenario {
             while let Some((_, validator, tag, request)) =
                 uploads.pop_front_if(|it: &mut (u64, _, _, _)| it.0 <= now_ms)
             {
-                let Some(reply) = self.build_reply(validator, request) else { continue };
+                let Some(reply) = self.build_reply(validator, request, now_ms) else { continue };
                 if submitter.handle_reply(validator, tag, reply, now).is_some() {
                     return now_ms - start_ms;
                 }
@@ -145,11 +147,18 @@ impl Scenario {
         60_000
     }
 
-    fn build_reply(&self, validator: ValidatorIndex, request: Request) -> Option<Reply> {
+    fn build_reply(
+        &self,
+        validator: ValidatorIndex,
+        request: Request,
+        now_ms: u64,
+    ) -> Option<Reply> {
         let cause = match validator {
             HOME if self.is_home_censoring => return None,
             HOME if self.outage_end_ms > 0 => RefusalCause::NoQuorum,
-            _ if request.is_waiting => RefusalCause::PredecessorMissing,
+            _ if request.is_waiting || now_ms < self.predecessor_at_ms => {
+                RefusalCause::PredecessorMissing
+            }
             _ => return Some(Reply::Recorded),
         };
         Some(Reply::Refused { cause, retry_after: Duration::ZERO, alternatives: Vec::new() })
@@ -168,6 +177,22 @@ fn resends_of_waiting_requests_do_not_starve_an_independent_one() {
         let latency_ms = scenario.measure_latency_ms();
         assert!(latency_ms < 1000, "{latency_ms} ms beside documents");
     }
+}
+
+#[test]
+fn a_small_resend_does_not_queue_behind_those_of_documents() {
+    let scenario = Scenario {
+        waiting_count: 100,
+        has_documents: true,
+        predecessors: Predecessors::DistinctIds,
+        submitted_at_ms: 30_000,
+        has_recorded_predecessor: true,
+        predecessor_at_ms: 34_000,
+        upload_ms: 100,
+        ..Scenario::default()
+    };
+    let latency_ms = scenario.measure_latency_ms();
+    assert!(latency_ms < 6000, "K972: {latency_ms} ms");
 }
 
 #[test]

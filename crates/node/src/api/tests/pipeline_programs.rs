@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -51,6 +51,8 @@ struct Run {
 struct Call {
     record: Record,
     entry_count_at_start: u64,
+    /// The time to its outcome, unless it had that at once.
+    duration: Arc<OnceLock<Duration>>,
     /// `None` if the call was cancelled.
     outcome: Option<Arc<OnceLock<Result<CommitCertificate, Error>>>>,
 }
@@ -206,16 +208,20 @@ impl Program {
                 }
             });
             let entry_count_at_start = self.cluster.get_entry_count();
-            let outcome = Arc::new(OnceLock::new());
+            let (outcome, duration, started_at) =
+                (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()), Instant::now());
             let is_cancelled = pipeline.has_faults && generator.random_ratio(1, 8);
             if let Some(result) = call.as_mut().now_or_never() {
                 _ = outcome.set(result);
             } else if !is_cancelled {
-                let outcome = outcome.clone();
-                tokio::spawn(call.map(move |result| _ = outcome.set(result)));
+                let (outcome, duration) = (outcome.clone(), duration.clone());
+                tokio::spawn(call.map(move |result| {
+                    _ = duration.set(started_at.elapsed());
+                    _ = outcome.set(result);
+                }));
             }
             let (record, outcome) = (records[index].clone(), (!is_cancelled).then_some(outcome));
-            calls.push((index, Call { record, entry_count_at_start, outcome }));
+            calls.push((index, Call { record, entry_count_at_start, duration, outcome }));
             // Outcomes so arrive before, between and after the calls that depend on them.
             if generator.random_ratio(1, 3) {
                 sleep(Duration::from_millis(generator.random_range(0..60))).await;
@@ -225,15 +231,32 @@ impl Program {
         Run { style, calls: calls.into_iter().map(|it| it.1).collect() }
     }
 
-    /// Returns the ledger once each of `calls` has an outcome, or an `after` without an entry.
-    async fn await_outcomes(&self, calls: &[&Call]) -> Vec<Entry> {
+    /// Returns the ledger once each call has an outcome, or its request waits for a missing predecessor.
+    async fn await_outcomes(&self, runs: &[&Run]) -> Vec<Entry> {
         loop {
-            let is_pending = |it: &&&Call| it.outcome.as_ref().is_some_and(|it| it.get().is_none());
-            let pending_calls = Vec::from_iter(calls.iter().filter(is_pending));
+            let is_pending = |it: &Call| it.outcome.as_ref().is_some_and(|it| it.get().is_none());
+            let pending_calls = runs.iter().flat_map(|run| {
+                let indexes = (0..run.calls.len()).filter(|&it| is_pending(&run.calls[it]));
+                indexes.map(move |index| (run, index))
+            });
+            let pending_calls = Vec::from_iter(pending_calls);
             let entries = read_entries(&self.cluster, &self.rival).await;
             let is_missing = |id| find_entry(&entries, id).is_none();
-            let is_waiting = |call: &Call| call.record.after.is_some_and(is_missing);
-            if pending_calls.iter().all(|it| is_waiting(it)) {
+            // A retry shares its request with the earlier calls of its id, which can still record it.
+            let has_missing_after = |request_id| {
+                let mut calls = runs.iter().flat_map(|it| &it.calls).map(|it| &it.record);
+                is_missing(request_id)
+                    && calls
+                        .any(|it| it.request_id == request_id && it.after.is_some_and(is_missing))
+            };
+            let is_waiting = |&(run, index): &(&&Run, usize)| {
+                let first_index = if run.style == Style::Batch { 0 } else { index };
+                run.calls[first_index..=index]
+                    .iter()
+                    .any(|it| has_missing_after(it.record.request_id))
+                    && (run.style != Style::Ordered)
+            };
+            if pending_calls.iter().all(is_waiting) {
                 return entries;
             }
             sleep(Duration::from_millis(50)).await;
@@ -303,7 +326,7 @@ impl Pipeline {
             source.is_some_and(|it| it.request.get_trade_id() == "filler")
         });
         for Run { style, calls } in &self.runs {
-            for (index, Call { record, entry_count_at_start, outcome, .. }) in
+            for (index, Call { record, entry_count_at_start, duration, outcome }) in
                 calls.iter().enumerate()
             {
                 let Some(outcome) = outcome.as_ref().and_then(|it| it.get()) else { continue };
@@ -318,10 +341,21 @@ impl Pipeline {
                     && record.streams[0].expected_version.is_some();
                 let source = record.after.and_then(|id| find_entry(entries, id));
                 let is_behind_filler = source.is_some_and(|it| !it.request.has_updates());
-                let may_be_behind_waiting =
-                    record.streams[0].expected_version.is_none() && had_missing_after;
+                let is_append = record.streams[0].expected_version.is_none();
+                let may_be_behind_waiting = is_append
+                    && had_missing_after
+                    && duration.get().is_some_and(|it| it.as_secs() >= 5);
+                // Only these can be linked to a call of another run.
+                let may_follow_cancelled_call = match style {
+                    Style::Batch if !is_append => false,
+                    Style::Isolated => false,
+                    _ if is_append || *style == Style::Shuffled => has_cancelled_call,
+                    _ => calls[..index].iter().any(|it| it.outcome.is_none()),
+                };
                 let is_true = match outcome {
-                    Err(Error::VersionSource(_)) if is_behind_filler || may_be_behind_waiting => {
+                    Err(Error::VersionSource(_))
+                        if is_behind_filler && !is_append || may_be_behind_waiting =>
+                    {
                         !(is_last && entry.is_some())
                     }
                     Ok(_)
@@ -342,7 +376,7 @@ impl Pipeline {
                     }
                     Err(Error::Signer(_)) => self.has_faults && !(is_last && entry.is_some()),
                     // It was linked to a cancelled call whose client is dropped, so its request may still commit.
-                    Err(Error::Closed) => has_cancelled_call && *style != Style::Isolated,
+                    Err(Error::Closed) => may_follow_cancelled_call,
                     Err(_) => false,
                 };
                 if !is_true {
@@ -368,14 +402,14 @@ async fn check_program(seed: u64) {
     let pipelines = (0..PIPELINE_COUNT)
         .map(|index| program.run_pipeline(index, StdRng::seed_from_u64(generator.random())));
     let pipelines = wait_for(join_all(pipelines)).await;
-    let calls = Vec::from_iter(pipelines.iter().flat_map(|it| &it.runs).flat_map(|it| &it.calls));
+    let runs = Vec::from_iter(pipelines.iter().flat_map(|it| &it.runs));
     let check_all = |check: fn(&Pipeline, &[Entry]) -> Result<(), String>, entries: &[Entry]| {
         for pipeline in &pipelines {
             check(pipeline, entries)
                 .unwrap_or_else(|it| panic!("seed {seed}, {}: {it}", pipeline.name));
         }
     };
-    check_all(Pipeline::check_stream, &wait_for(program.await_outcomes(&calls)).await);
+    check_all(Pipeline::check_stream, &wait_for(program.await_outcomes(&runs)).await);
 
     // Once every predecessor has an entry, no call may wait, and a refused request must still not commit.
     let predecessors = pipelines.iter().flat_map(|it| &it.runs);
@@ -388,7 +422,7 @@ async fn check_program(seed: u64) {
         HashMap::<_, _>::from_iter(predecessors.map(|it| (it.record.request_id, build_filler(it))));
     let client = program.cluster.create_client(0);
     wait_for(join_all(fillers.into_values().map(|it| client.submit(it)))).await;
-    check_all(Pipeline::check_outcomes, &wait_for(program.await_outcomes(&calls)).await);
+    check_all(Pipeline::check_outcomes, &wait_for(program.await_outcomes(&runs)).await);
 
     // The client keeps only its failed ids, whose number has a limit. No task outlives a client.
     let Program { cluster: _cluster, signer, shared_client, .. } = program;

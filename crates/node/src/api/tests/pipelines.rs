@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use futures::FutureExt;
 use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Writers};
-use kiravale_types::{CommitCertificate, RequestId};
+use kiravale_types::{CommitCertificate, RequestId, ValidatorIndex};
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
 use super::streams::{build_record, submit_all, submit_batch};
@@ -224,6 +224,24 @@ async fn an_update_outlasts_the_client_of_its_predecessor() {
     // Both requests have left their chain.
     wait_until(|| format!("{client:?}").contains("chain_count: 0")).await;
     cluster.is_stalled.store(false, Ordering::Relaxed);
+    wait_for(submission).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_update_is_sent_again_if_its_link_is_lost_with_the_client_of_its_predecessor() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second]) =
+        (cluster.create_client_without_timeout(0), add_afters(build_pipeline("title")));
+    // This lane never passes a request on, so the predecessor's copy never commits.
+    let lane = &cluster.validators[1];
+    lane.update_status(|status| status.free_window_bytes = 0);
+    let other_client = client.clone_with_home(Some(ValidatorIndex(1))).unwrap();
+    let predecessor = other_client.start_submission(first.clone()).await.unwrap();
+    let submission = client.start_submission(second).await.unwrap();
+    wait_until(|| cluster.get_lane_request_counts()[0] > 0).await;
+    drop((predecessor, other_client));
+    wait_until(|| format!("{client:?}").contains("chain_count: 0")).await;
+    wait_for(cluster.create_client(0).submit(first)).await.unwrap();
     wait_for(submission).await.unwrap();
 }
 
@@ -521,6 +539,92 @@ async fn after_names_the_last_call_with_its_id_while_an_earlier_one_is_pending()
     let outcomes = submit_in_turn(&client, &[change_payload(&first), second]).await;
     assert_outcomes(&outcomes, "Conflict PredecessorFailed");
     wait_for(waiting).await.unwrap();
+}
+
+/// K963.
+#[tokio::test]
+async fn the_retry_of_a_refused_append_passes_no_predecessor() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "invoice").await;
+    let (client, records) =
+        (cluster.create_client(0), [build_record(&[("invoice", 0)]), build_append("invoice")]);
+    assert_outcomes(&submit_batch(&client, &records).await, "StreamRejected PredecessorFailed");
+    assert_outcomes(&submit_all(&client, &records[1..]).await, "PredecessorFailed");
+
+    let (document, append) = (build_record(&[]), build_append("title"));
+    let creation = build_record(&[("title", 0)]).with_after(document.request_id);
+    let creation = client.start_submission(creation).await.unwrap();
+    let outcomes =
+        submit_in_turn(&client, &[append.clone(), append.clone(), document, append]).await;
+    assert_outcomes(&outcomes, "VersionSource VersionSource Ok Ok");
+    wait_for(creation).await.unwrap();
+}
+
+/// K964.
+#[tokio::test]
+async fn a_pending_document_of_the_client_is_not_missing() {
+    let cluster = Cluster::start().await;
+    let (client, document) = (cluster.create_client_without_timeout(0), build_record(&[]));
+    wait_for(client.submit(build_record(&[]))).await.unwrap();
+    cluster
+        .validators
+        .iter()
+        .for_each(|it| it.update_status(|status| status.free_window_bytes = 0));
+    let creation = build_record(&[("title", 0)]).with_after(document.request_id);
+    let mut submissions = Vec::new();
+    for record in [document, creation, build_append("title")] {
+        submissions.push(client.start_submission(record).await.unwrap());
+    }
+    // This append is refused for a missing record, and its timeout starts later.
+    let waiting = build_record(&[("other", 0)]).with_after(RequestId::generate());
+    let _waiting = client.start_submission(waiting).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_outcomes(&submit_all(&client, &[build_append("other")]).await, "VersionSource");
+    cluster
+        .validators
+        .iter()
+        .for_each(|it| it.update_status(|status| status.free_window_bytes = 1));
+    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok Ok Ok");
+}
+
+/// K965.
+#[tokio::test]
+async fn a_retry_is_not_refused_while_its_first_call_can_commit() {
+    let cluster = Cluster::start().await;
+    let (client, document, append) =
+        (cluster.create_client(0), build_record(&[]), build_append("title"));
+    let first_call =
+        client.start_submission(append.clone().with_after(document.request_id)).await.unwrap();
+    let invalid = invalidate_record(&build_record(&[("title", 0)]));
+    wait_for(client.submit(invalid)).await.unwrap_err();
+    let retry = client.start_submission(append).await.unwrap();
+    // The look-ups of a client run in order, so this refusal follows the one of the retry.
+    let refused = build_record(&[("other", 1)]).with_after(
+        wait_for(client.submit(build_record(&[])))
+            .await
+            .unwrap()
+            .entry
+            .request
+            .get_key()
+            .request_id,
+    );
+    assert_outcomes(&submit_all(&client, &[refused]).await, "VersionSource");
+    wait_for(client.submit(document)).await.unwrap();
+    assert_outcomes(&wait_for(join_all([first_call, retry])).await, "Ok Ok");
+}
+
+/// K967.
+#[tokio::test]
+async fn a_competitor_does_not_overtake_the_update_before_a_failed_one() {
+    let cluster = Cluster::start().await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    let [first, second, third] = [(); 3].map(|()| build_record(&[("title", 0)]));
+    let batch = client.start_batch();
+    let first = batch.start_submission(first.with_after(document.request_id)).await.unwrap();
+    assert!(batch.start_submission(second.clone().with_after(second.request_id)).await.is_err());
+    let third = batch.start_submission(third).await.unwrap();
+    wait_for(client.submit(document)).await.unwrap();
+    assert_outcomes(&wait_for(join_all([first, third])).await, "Ok StreamRejected");
 }
 
 /// K940.
