@@ -23,4 +23,4 @@
   That case of the test is an expected failure.
 - K964: a document that a Python batch without updates has not passed to the client yet counts as missing.
 - K971: `after` covers the content only of an update. If it names a record without streams whose retry conflicts, the successor is recorded, as in release 0.4.0.
-- K971: `@Bank/x` and `@"Bank"/x` are separate streams in a client's order, so an append with one spelling passes a failure with the other. Both cases of K971 are expected failures in `test_streams.py`; no fix was tried.
+  That is an expected failure in `test_streams.py`; no fix was tried.

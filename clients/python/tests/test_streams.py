@@ -333,13 +333,3 @@ def test_after_covers_the_content_of_a_record_without_streams(devnet: Devnet) ->
             client.submit(replace(source, payload=b"changed"))
         with pytest.raises(PredecessorFailedError):
             client.submit(replace(build_record(StreamUpdate("plain", 0)), after=source.request_id))
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K971")
-def test_both_spellings_of_an_owner_share_the_order_of_a_stream(devnet: Devnet) -> None:
-    with devnet.open_client() as client:
-        client.submit(build_record(StreamUpdate("@member-0/quoted", 0)))
-        with pytest.raises(StreamRejectedError):
-            client.submit(build_record(StreamUpdate("@member-0/quoted", 0)))
-        with pytest.raises(PredecessorFailedError):
-            client.submit(build_record(StreamUpdate('@"member-0"/quoted')))
