@@ -23,5 +23,6 @@ is unchanged, and `silence_timeout_stays_long_while_acknowledgements_are_slow` g
 On a saturated machine, with four runs each, commits resumed after 5.4 to 6.6 s with records of 30 KB, and after 4.1 to 4.9 s with small ones.
 Without the loss they took 2.3 to 3.8 s. So the shortest silence timeout, 3.4 s, adds to the recovery from the kill. We did not try a
 shorter one: a healthy connection can be silent for 2 s, and a congested link already closes connections at 3.4 s.
-`commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends` is expected to fail. It simulates that timeout by blocked links:
+`commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout` is expected to fail. It simulates that timeout by blocked links:
 16 runs took 3.9 to 5.7 s, one of them over 5 s, and 0.6 to 1.6 s without the blockage.
+In a trace of a run of 5.05 s, one voter accepts none of the sequencer's pipelined blocks after the links return, probably because their timestamps are too old (R5). A whole deadline then passes before the abort.

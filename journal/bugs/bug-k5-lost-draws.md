@@ -40,6 +40,9 @@ during the longest wait in 1 of 16 seeds, which we did not trace. Colluders that
 (f / n)² = 10% per attempt, or (f / q)² = 23% with starved voters. No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the
 worst case, and a randomized one has a geometric tail.
 
+The fixes of [K720](bug-k720-live-leaders-lose-their-terms.md) give colluders fewer draws, but do not shorten a lost one. With and without them, `lost_draws` exceeds 5 s in 2 of 48 seeds, by up to 1.1 s,
+and `starved_voters` with 16 validators in 1 of 60.
+
 **Cost.** During an open view a block or history arrives up to f + 1 times, and fetches can duplicate a download. A validator that
 sends heartbeats and no proposal delays the first draw after an abort. With `lost_draws`, 31 validators and 80 seeds, the mean of the longest
 waits rose from 2.4 to 3.0 s and their maximum from 5.7 to 6.3 s. The same two seeds exceed 5 s. With seven validators and `starved_voters`

@@ -1,4 +1,4 @@
-# K650, K631: announcements sustained a stall
+# K650, K631: announcements sustained a stall (reduced, open)
 
 **Found by.** A model-made load test: 33 of 100 validators crash at 900 tx/s on links of 80 Mbit/s. Gaps of up to 72 s outlasted their restart.
 
@@ -31,6 +31,18 @@ With one bucket, the repetitions of a colluder's thousands of batches displace t
 The budget alone moved seeds of `relayed_chains_with_full_pipeline` over 5 s. Those runs had no margin, which is [K720](bug-k720-live-leaders-lose-their-terms.md).
 
 **Tests.** The four in `scripted/control_traffic.rs`.
+
+**What remains.** The case still fails on real processes, in 3 of 3 runs with 100 validators on 32 cores: gaps of 5.9, 12.1 and 13.5 s. A fourth run had not drained 75 s after the load, with repeated gaps of 2 to 9 s.
+The processors were saturated and the uplinks had no backlog. Most of the stalls in one validator's log wait for the proposals of an open view, or for a build.
+
+The simulator, with four cores per validator, carries 872 of 883 tx/s during the outage, with a longest gap of 1.95 s. When the 33 return it carries only 248 tx/s: requests wait up to 11.7 s, the longest gap is 3.7 s,
+and a downlink has a backlog of 4.8 s. Certificates then take 1,126 Mbit/s in all, announcements up to 1,204 and proposals up to 700. That run takes over ten minutes, so CI has no expected failure for it.
+
+| Untried | Why |
+|---|---|
+| A budget for the certificates that a peer gets because it is behind, and for those that begin or end a term | Every validator sends the same 4 KB to each such peer |
+| Relay the lowest proposal of an open view to fewer peers | Every validator sends each new lowest one to all |
+| Longer timeouts while the processors of a quorum are saturated | Terms fail one after another, and each draw costs n² messages |
 
 **Cost.** Beyond the budget, a voter that does not lead learns up to a few seconds later that a batch is available. Statements (L4) and fetch requests have no such budget: each statement is sent once, and the
 fetch window limits requests.

@@ -21,8 +21,10 @@ K720 had no test, and was described as a live leader that is nullified as overdu
 | Also announcements to everyone for 5 s after a missed deadline (not kept) | 3.48 | 4 | 1 |
 | A, B, and C with a floor of 512 KiB, or 64 KiB after a failed open view (not kept) | 3.32 | 4 | 2 |
 | A, B, and C with a floor of 64 KiB | 2.84 | 2 | 0 |
+| The final rules, on seeds 17 to 32, which had no part in their choice | 3.29 | 5 | 0 |
 
-The kept floor is 512 KiB / f, which is 51 KiB here, and a whole batch with four validators. A and B were not measured separately.
+The kept floor is 512 KiB / f, which is 51 KiB here, and a whole batch with four validators. A and B were not measured separately. The margin is still under a second, and an honest leader
+still loses its term in some seeds, when the colluders flood a voter.
 
 **Tests.** `leader_keeps_its_term_if_only_the_finalization_misses_the_deadline` covers A, and `open_view_omits_a_long_batch_of_one_lane_until_it_is_old` covers C. Seeds 1 and 8 of that strategy fail without the three.
 

@@ -1,4 +1,4 @@
-# L11: returning validators stayed behind under load
+# L11: returning validators stayed behind under load (reduced, open)
 
 **Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 
@@ -18,7 +18,10 @@ A chunk whose receipt names a later validator set was logged as wrong. It still 
 
 **Tests.** `steady_lag_ends_with_a_subscription_a_final_download_and_fetches`, the three in `catch_up/tests/pipelining.rs`, and three of `SourceSelector`.
 
-**What remains.** The last phase needs spare bandwidth: a gap of 3 s takes 3 s × load / (link − load), and a lane stores 768 batches. If that takes over about 9 s, the validator unsubscribes and tries again.
+The case passes in 3 of 3 runs on an idle machine, in which the catch-ups end 21 to 24 s after the return.
+
+**What remains.** Ten of 31 validators that return to links of 60 Mbit/s still catch up only after the load: in 100 s if that takes 55% of the links, and in 136 s at 70%. Commit gaps stay under 1.8 s.
+That was not traced, and has no expected failure, because the simulator has only a model of the download. The last phase needs spare bandwidth: a gap of 3 s takes 3 s × load / (link − load), and a lane stores 768 batches. If that takes over about 9 s, the validator unsubscribes and tries again.
 On processors that other work saturates, the download of that case was slower than the ledger's growth.
 
 **Cost.** Near the head, an overdue chunk is downloaded twice sooner. While the two validators were subscribed, the p99 of the case rose from 0.8 s to 1.9 s, because the voters then send them batches too.

@@ -94,8 +94,12 @@ impl Client {
         let mut meter = ProgressMeter::new(self.take_sample());
         loop {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
-            let schedule = async {
-                self.schedule_downloads(sender).await;
+            // A range that is queued after the import has ended would keep the session open.
+            let schedule = async move {
+                tokio::select! {
+                    () = self.schedule_downloads(&sender) => {}
+                    () = sender.closed() => {}
+                }
                 Ok(())
             };
             // A failure excludes a source and cancels the later ranges, whose offsets came from it.
@@ -105,7 +109,7 @@ impl Client {
         }
     }
 
-    async fn schedule_downloads(&self, downloads: mpsc::Sender<Download>) {
+    async fn schedule_downloads(&self, downloads: &mpsc::Sender<Download>) {
         let buffer = RangeBuffer::new();
         let mut exhausted = ValidatorSet::default();
         let mut start = self.get_staged_end().unwrap_or_else(|| self.get_ledger_end());

@@ -77,6 +77,36 @@ async fn a_range_that_the_core_commits_first_is_cancelled() {
     goal.send_replace(CatchUpGoal { target_height: Height(1), is_target_final: true, sources });
     wait_for_count(&CHUNK_COUNT, 1).await;
     commit_draft(&fixture, &mut ledgers[2].0, &draft);
+    wait_for_idle_requester(requester).await;
+}
+
+/// Only the first header arrives, so the request for the next is in flight when the core commits its range.
+#[tokio::test]
+async fn a_cancelled_session_does_not_wait_for_its_next_range() {
+    static RESPONSE_COUNT: AtomicU64 = AtomicU64::new(0);
+    let keep_first_header: ResponseFilter =
+        |response| match (RESPONSE_COUNT.fetch_add(1, Ordering::Relaxed), response) {
+            (0, Response::Header { header, head, .. }) => {
+                Some(Response::Header { header, chunk: None, head })
+            }
+            _ => None,
+        };
+    let fixture = TestConsortium::new(4, 1);
+    let mut ledgers = [(); 3].map(|()| open_temporary_ledger(&fixture));
+    let draft = build_draft(&fixture, &ledgers[0].0, 1, 10);
+    commit_draft(&fixture, &mut ledgers[0].0, &draft);
+    let readers = [0, 1, 1, 2].map(|index| ledgers[index].0.get_reader());
+    let network = connect_nodes(&fixture, readers, keep_first_header, false).await;
+    let (_, goal, requester) = &network.nodes[3];
+    let sources = vec![SOURCES[0]];
+    goal.send_replace(CatchUpGoal { target_height: Height(2), is_target_final: true, sources });
+    // The header, its chunk, and the answer to the request for the next header.
+    wait_for_count(&RESPONSE_COUNT, 3).await;
+    commit_draft(&fixture, &mut ledgers[2].0, &draft);
+    wait_for_idle_requester(requester).await;
+}
+
+async fn wait_for_idle_requester(requester: &Requester) {
     let poll_requests = async {
         while requester.lock_selector().count_requests() > 0 {
             tokio::time::sleep(Duration::from_millis(10)).await;
