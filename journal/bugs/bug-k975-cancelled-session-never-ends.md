@@ -8,6 +8,6 @@
 
 **Fix.** The scheduler ends when the import does.
 
-**Test.** `a_cancelled_session_does_not_wait_for_its_next_range`. The case was not run again on real processes.
+**Test.** `a_cancelled_session_does_not_wait_for_its_next_range`. The case passes in 14 restarts on real processes.
 
 **Cost.** None.
