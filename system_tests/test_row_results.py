@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import find_free_port
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_confidentiality import register_key
@@ -269,3 +270,19 @@ def test_a_rejected_row_needs_no_key_of_its_removed_recipient(new_devnet: Devnet
     process, results = submit_rows(devnet, rows, *options)
     assert (first_process.returncode, process.returncode) == (5, 5), process.stderr
     assert results == first_results
+
+
+@mark_open_bug("K974")
+def test_updates_chained_by_after_across_trades_share_blocks(devnet: Devnet) -> None:
+    rows: list[Row] = []
+    for index in range(100):
+        row = build_row(f"chained-{index}", stream=f"chained-{index}", expected_version=0)
+        rows.append(row | {"after": rows[-1]["request_id"]} if rows else row)
+    process, results = submit_rows(devnet, rows)
+    assert process.returncode == 0, process.stderr
+    positions = [it["position"] for it in results]
+    assert len(positions) == len(rows) and positions == sorted(set(positions))
+    entries = map(json.loads, devnet.run_command("kiravale", "export").splitlines())
+    heights = {it["position"]: it["height"] for it in entries}
+    block_count = len({heights[it] for it in positions})
+    require_promise(block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks")

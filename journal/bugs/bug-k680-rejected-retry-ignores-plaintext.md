@@ -23,6 +23,7 @@ length ([K950](bug-k950-retry-of-an-untagged-rejection.md)). Each further bit wo
 | Deterministic encryption | It needs an HPKE of our own, the recipients' keys at the time of the rejection, and still a marker |
 
 **Test.** `test_another_plaintext_under_a_rejected_id_is_a_conflict` in `system_tests/test_encryption_keys.py`, which fails without the fix, and the seeded
-`a_tag_never_excludes_its_content_and_excludes_nearly_all_other`.
+`a_tag_never_excludes_its_content_and_excludes_nearly_all_other`. For a rejection from release 0.4.0,
+`test_another_plaintext_under_an_untagged_rejection_is_a_conflict` in `system_tests/test_released_bugs.py` is an expected failure.
 
 **Cost.** An encrypted stream update expires up to 322 s later, and its plaintext is hashed once more (unmeasured).

@@ -13,6 +13,7 @@ registrations stays, because clients of 0.4.0 would refuse an eleventh entry. A 
 
 **Test.** `test_a_new_governance_key_ends_the_thiefs_encryption_key` in `system_tests/test_encryption_keys.py`, which fails without the fix, and the seeded test of
 [K924](bug-k924-old-copy-after-an-outage.md).
+`test_a_new_governance_key_ends_the_thiefs_encryption_key_under_protocol_4` in `system_tests/test_released_bugs.py` is an expected failure.
 
 **Cost.** The ledger cannot distinguish a theft from a routine replacement. After either, new confidential records for and from the member are refused until it registers
 its key again, and `replace-key` takes 11 s if it had one. A model-made test showed that this wait stopped the outboxes of other members (K949), so

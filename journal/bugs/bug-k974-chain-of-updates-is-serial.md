@@ -10,4 +10,4 @@ update and a row after it took 23.8 s instead of 7.7 s.
 **Fix.** Only for the second cause: the held rows are visited once for all results that are ready (its gain is unmeasured). The first needs the client to link rows across
 trades, so that a sent row can never commit without that very copy of its predecessor. That was not tried.
 
-**Test.** None, because no test asserts a duration.
+**Test.** `test_updates_chained_by_after_across_trades_share_blocks` in `system_tests/test_row_results.py` is an expected failure. It counts blocks: 100 rows take 100.

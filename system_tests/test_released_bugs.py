@@ -1,0 +1,83 @@
+"""Open bugs that need a request or a ledger of release 0.4.0."""
+
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from uuid import uuid4
+
+import pytest
+
+from system_tests import test_released_upgrade
+from system_tests.expected_failures import mark_open_bug, require_promise
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet
+from system_tests.test_confidentiality import SUBMIT, export_rows, register_key
+
+released_executable = test_released_upgrade.released_executable
+FAILURE_CODE, REJECTION_CODE = 1, 5
+
+
+@pytest.fixture
+def protocol_4_devnet(tmp_path: Path, released_executable: Path) -> Iterator[Devnet]:
+    """Release 0.4.0 creates the ledger. The validators and commands are of this build."""
+    released, devnet = Devnet(tmp_path, released_executable), Devnet(tmp_path)
+    with released.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        released.submit_record("LC-1", "x")
+    with ExitStack() as stack:
+        for validator in range(4):
+            stack.enter_context(devnet.run_validator(validator))
+        assert devnet.run_json_command("governance", "list")["protocol"]["active"] == 4
+        yield devnet
+
+
+def run_command_unchecked(devnet: Devnet, *arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [EXECUTABLE, *arguments],
+        cwd=devnet.working_directory,
+        env=devnet.environment,
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+    )
+
+
+@mark_open_bug("K680")
+def test_another_plaintext_under_an_untagged_rejection_is_a_conflict(
+    released_executable: Path, new_devnet: Devnet
+) -> None:
+    devnet = new_devnet
+    sender_key, _ = register_key(devnet, 0), register_key(devnet, 1)
+    update = (*SUBMIT, "--stream=once", "--expected-version=0", "--recipients=member-1", sender_key)
+    devnet.run_json_command(*update, "--payload=first")
+    rejected = (*update, f"--request-id={uuid4()}")
+    released = Devnet(devnet.working_directory, released_executable)
+    for sender in [released, devnet]:
+        sender.run_failing_command(*rejected, "--payload=paid", expected_code=REJECTION_CODE)
+    conflict = devnet.run_failing_command(*rejected, "--payload=longer", expected_code=FAILURE_CODE)
+    assert "with other content" in conflict
+
+    result = run_command_unchecked(devnet, *rejected, "--payload=owed")
+    require_promise(
+        result.returncode != REJECTION_CODE,
+        f"the payload `owed` got the rejection of the payload `paid`: {result.stderr}",
+    )
+    assert (result.returncode, result.stderr) == (FAILURE_CODE, conflict)
+
+
+@mark_open_bug("K864")
+def test_a_new_governance_key_ends_the_thiefs_encryption_key_under_protocol_4(
+    protocol_4_devnet: Devnet,
+) -> None:
+    devnet = protocol_4_devnet
+    sender_key, thief_key = register_key(devnet, 0), register_key(devnet, 1)
+    devnet.run_json_command("keygen", "next.key")
+    governance_key = f"--key={devnet.get_governance_key(1)}"
+    devnet.run_json_command("governance", governance_key, "replace-key", "next.key")
+
+    options = ("--payload=confidential", "--recipients=member-1", sender_key)
+    result = run_command_unchecked(devnet, *SUBMIT, *options)
+    require_promise(
+        "decrypted" not in [it.get("encryption") for it in export_rows(devnet, thief_key)],
+        "the thief's encryption key decrypts a record that was submitted after `replace-key`",
+    )
+    assert "no registered encryption key" in result.stderr, result
