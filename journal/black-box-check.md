@@ -30,9 +30,10 @@ The first run on the newer product failed in three ways. Each is a documented ch
 |---|---|
 | A gateway's `error` event repeats the id (K877) | The load tells it from a record by its type |
 | A new governance key ends the member's encryption key | `revoke_keys` registers the next key, as the manual says. `true_encryption_error` allows the SDK's error only in a call that overlaps that interval for a recipient |
-| An encrypted update has a content tag (K680) | The checker computes the tag, and requires the exact outcome. Before, it compared only lengths |
+| An encrypted update has a content tag (K680) | The checker computes the tag, and requires the outcome that the tag implies. Before, it compared only lengths. A request without a marker always passes, so a product that stopped tagging would too |
 
 ## Self-test
 
 It found 65 of 66 planted violations in the first passing history. `stall_application` lengthened one call, and the check excuses the time before a pause of the ledger, which that
-history had near its end. It now lengthens every twentieth call, and is found in the same history. The check itself is unchanged.
+history had near its end. Lengthening every twentieth call was found in that history, but a model-made review judged it looser. It now lengthens only the call that ends the longest time
+without a pause. The check itself is unchanged.

@@ -656,9 +656,16 @@ def falsify_application_subscriptions(history: History) -> None:
 @expect_violations("load no_silent_drop", "python resumes_with_ledger", "application_exception")
 def stall_application(history: History) -> None:
     find_event(history, "drain", "load")["pending"] = ["run_race"]
-    # A pause of the ledger excuses a stall, so one call is not enough.
-    for event in [it for it in history.events["application"] if it["operation"] == "submit"][::20]:
-        event["start"] -= 30
+    # A pause of the ledger excuses a stall, so the call must end the longest time without one.
+    calls = [it for it in history.events["application"] if it.get("outcome") == "committed"]
+    resumed_at, previous_time, candidates = 0.0, 0.0, []
+    for call in sorted(calls, key=lambda it: it["time"]):
+        if call["time"] - previous_time >= 1:
+            resumed_at = call["time"]
+        previous_time = call["time"]
+        if call["interface"] == "python" and call["member"] != history.quota_member:
+            candidates.append((call["time"] - resumed_at, call))
+    max(candidates, key=lambda it: it[0])[1]["start"] -= 30
     events.append(
         find_event(history, "drain", "load") | {"operation": "error", "message": "exception"}
     )
