@@ -31,6 +31,8 @@ pub(crate) struct HedgedCalls<'a, R, F> {
     read: R,
     /// The validators to call next.
     queue: VecDeque<ValidatorIndex>,
+    /// So many at the front of `queue` have had no call. The others had one that was canceled.
+    uncalled_count: usize,
     calls: Vec<Call<F>>,
     /// The validators whose only result is [`Error::Unavailable`].
     failed_validators: Vec<ValidatorIndex>,
@@ -58,11 +60,13 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
     HedgedCalls<'a, R, F>
 {
     pub fn new(pool: &'a ConnectionPool, validators: Vec<ValidatorIndex>, read: R) -> Self {
-        let (queue, started_at) = (validators.into(), Instant::now());
+        let (uncalled_count, queue, started_at) =
+            (validators.len(), validators.into(), Instant::now());
         Self {
             pool,
             read,
             queue,
+            uncalled_count,
             calls: Vec::new(),
             failed_validators: Vec::new(),
             set_queries: FuturesUnordered::new(),
@@ -121,7 +125,7 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
     fn record_result(&mut self, validator: ValidatorIndex, error: Option<&Error>) -> bool {
         let has_failed = self.failed_validators.contains(&validator);
         self.failed_validators.retain(|&it| it != validator);
-        if error.is_some_and(|it| matches!(it, Error::Unavailable { .. }) && !it.is_over_budget()) {
+        if error.is_some_and(|it| matches!(it, Error::Unavailable { .. })) {
             self.failed_validators.push(validator);
         }
         // A hedge that has failed tells nothing about the transfer, so the next one does not wait.
@@ -132,6 +136,7 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
     }
 
     pub fn start_calls(&mut self, count: usize) {
+        self.uncalled_count = self.uncalled_count.saturating_sub(count);
         for validator in self.queue.drain(..count.min(self.queue.len())) {
             let client = self.pool.select_validator(validator);
             let min_silence = client.0.get_handshake_duration();
@@ -188,11 +193,15 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
 
     /// It does nothing while a validator is left that has had no call.
     fn repeat_failed_calls(&mut self) {
-        if self.queue.is_empty() {
-            let is_running =
-                |it: &_| self.calls.iter().any(|call| call.client.get_validator() == *it);
-            self.queue.extend(self.failed_validators.iter().filter(|it| !is_running(it)));
-            self.start_calls(self.queue.len());
+        if self.uncalled_count > 0 {
+            return;
+        }
+        for validator in self.failed_validators.clone() {
+            let is_running = self.calls.iter().any(|it| it.client.get_validator() == validator);
+            if !is_running && !self.queue.contains(&validator) {
+                self.queue.push_front(validator);
+                self.start_calls(1);
+            }
         }
     }
 
@@ -214,5 +223,66 @@ impl<F> Drop for Call<F> {
         if self.progress.is_long_transfer() {
             self.client.0.retire_channel();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kiravale_types::fixtures::TestConsortium;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::progress::record_received_bytes;
+    use crate::{Client, ClientConfig, Consortium};
+
+    /// Of ten validators, the first `trickling_count` trickle, and the next gives `status` for 8 s. The read
+    /// needs that one's answer besides those of all later ones.
+    async fn check_read_ends(trickling_count: u16, status: tonic::Status) {
+        let fixture = TestConsortium::new(10, 1);
+        let key = Arc::new(fixture.client_keys[0].clone());
+        let client =
+            Client::new(Consortium::new(fixture.genesis), key, ClientConfig::default()).unwrap();
+        let (status, recovery_at) = (&status, Instant::now() + Duration::from_secs(8));
+        let read = |client: ValidatorClient| async move {
+            let validator = client.get_validator();
+            if validator.0 < trickling_count {
+                loop {
+                    record_received_bytes(8 << 10);
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }
+            match validator.0 == trickling_count && Instant::now() < recovery_at {
+                true => Err(Error::from_status(validator, status)),
+                false => Ok(()),
+            }
+        };
+        let validators = (0..10).map(ValidatorIndex).collect();
+        let mut calls = HedgedCalls::new(&client.get_reader().pool, validators, read);
+        calls.start_calls(10);
+        let (mut missing_count, mut error_count) = (usize::from(10 - trickling_count), 0);
+        let receive_answers = async {
+            while missing_count > 0 {
+                match calls.receive_result(missing_count).await.unwrap().0 {
+                    Ok(()) => missing_count -= 1,
+                    Err(_) => error_count += 1,
+                }
+            }
+        };
+        timeout(Duration::from_secs(20), receive_answers).await.expect("a trickle holds the read");
+        assert_eq!(error_count, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn several_trickles_do_not_prevent_the_repetition_of_a_failed_call() {
+        for trickling_count in 1..=3 {
+            check_read_ends(trickling_count, tonic::Status::unavailable("restarting")).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_for_the_read_budget_is_repeated_during_a_trickle() {
+        check_read_ends(1, tonic::Status::resource_exhausted("read budget")).await;
     }
 }
