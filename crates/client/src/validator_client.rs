@@ -386,9 +386,9 @@ impl ValidatorClient {
         self.limit_call_within(self.compute_call_timeout(), call).await
     }
 
-    /// Adds three handshakes. A server that delays its own can at most quadruple the timeout.
+    /// Adds three handshakes, apart from those of the f slowest servers, which may delay their own.
     fn compute_call_timeout(&self) -> Duration {
-        CALL_TIMEOUT + 3 * self.0.get_handshake_duration().min(CALL_TIMEOUT)
+        self.0.identity.extend_timeout(CALL_TIMEOUT).min(4 * CALL_TIMEOUT)
     }
 
     async fn limit_call_within<T>(

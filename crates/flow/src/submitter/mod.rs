@@ -247,6 +247,9 @@ impl<T: PendingRequest> Submitter<T> {
                     self.open_stream(validator, now).lacks_quorum = lacks_quorum;
                     if lacks_quorum {
                         self.router.record_missing_quorum(now);
+                    } else if cause == RefusalCause::NotReady {
+                        // Its stream is not retried, and its start may end the outage.
+                        self.router.record_failed_connection(now);
                     }
                     self.leave_current_validator(now);
                 } else if is_current {

@@ -53,6 +53,8 @@ struct Scenario {
     is_home_censoring: bool,
     /// If above 0, the home validator never has a quorum, and the others are down until then.
     outage_end_ms: u64,
+    /// For this long before that, the others are starting.
+    start_duration_ms: u64,
 }
 
 impl PendingRequest for Request {
@@ -92,7 +94,9 @@ impl Scenario {
         }
         for now_ms in (0..start_ms + 60_000).step_by(STEP_MS) {
             let now = Duration::from_millis(now_ms);
-            let is_down = |validator| validator != HOME && now_ms < self.outage_end_ms;
+            let is_down = |validator| {
+                validator != HOME && now_ms + self.start_duration_ms < self.outage_end_ms
+            };
             if now_ms == self.submitted_at_ms {
                 let predecessor = self.has_recorded_predecessor.then_some(RECORDED_ID);
                 let index = self.waiting_count;
@@ -156,6 +160,7 @@ impl Scenario {
         let cause = match validator {
             HOME if self.is_home_censoring => return None,
             HOME if self.outage_end_ms > 0 => RefusalCause::NoQuorum,
+            _ if now_ms < self.outage_end_ms => RefusalCause::NotReady,
             _ if request.is_waiting || now_ms < self.predecessor_at_ms => {
                 RefusalCause::PredecessorMissing
             }
@@ -218,4 +223,18 @@ fn a_client_finds_the_quorum_within_5_s_after_a_long_outage() {
     assert!(measure_max_latency_ms(2000) < 5000);
     let latency_ms = measure_max_latency_ms(50_000);
     assert!(latency_ms < 5000, "K540: {latency_ms} ms");
+}
+
+#[test]
+fn a_refusal_of_a_starting_validator_does_not_delay_the_next_connection() {
+    for seed in 0..12 {
+        let scenario = Scenario {
+            seed,
+            outage_end_ms: 50_000,
+            start_duration_ms: 2500,
+            ..Scenario::default()
+        };
+        let latency_ms = scenario.measure_latency_ms();
+        assert!(latency_ms < 5000, "K540: {latency_ms} ms");
+    }
 }
