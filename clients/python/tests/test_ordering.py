@@ -591,6 +591,7 @@ def test_a_failure_that_only_a_consumer_task_has_received_stops_the_producer(
     scenario = dataclasses.replace(
         build_scenario(5),
         calls=[(it, "paid") for it in request_ids],
+        recorded_ids=[],
         faults={request_ids[0]: "expiry"},
         has_consumer_task=True,
     )
