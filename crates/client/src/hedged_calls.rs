@@ -21,11 +21,11 @@ use crate::{Error, ValidatorClient};
 
 /// A transfer is hedged once in this many intervals of `response_timeout`, first after half as many.
 const TRANSFER_HEDGE_INTERVAL_COUNT: u32 = 8;
-/// During a transfer, the validators that were unavailable are called once in this many intervals.
+/// While a call is running, the validators that were unavailable are called once in this many intervals.
 const REPEAT_INTERVAL_COUNT: u32 = 4;
 
 /// Yields at most one error and one success per validator. One that was unavailable is called again while
-/// a transfer is running, because that can last for minutes, and need not be honest.
+/// another call is running, because that can last for minutes, and need not be honest.
 pub(crate) struct HedgedCalls<'a, R, F> {
     pool: &'a ConnectionPool,
     read: R,
@@ -186,7 +186,7 @@ impl<'a, T, R: Fn(ValidatorClient) -> F, F: Future<Output = Result<T, Error>>>
             self.queue.extend(dead_calls.map(|call| call.client.get_validator()));
         }
         self.start_calls(hedge_count);
-        if transfer_count > 0 && self.interval_count.is_multiple_of(REPEAT_INTERVAL_COUNT) {
+        if self.interval_count.is_multiple_of(REPEAT_INTERVAL_COUNT) {
             self.repeat_failed_calls();
         }
     }
@@ -239,7 +239,7 @@ mod tests {
 
     /// Of ten validators, the first `trickling_count` trickle, and the next gives `status` for 8 s. The read
     /// needs that one's answer besides those of all later ones.
-    async fn check_read_ends(trickling_count: u16, status: tonic::Status) {
+    async fn check_read_ends(trickling_count: u16, chunk_bytes: usize, status: tonic::Status) {
         let fixture = TestConsortium::new(10, 1);
         let key = Arc::new(fixture.client_keys[0].clone());
         let client =
@@ -249,7 +249,7 @@ mod tests {
             let validator = client.get_validator();
             if validator.0 < trickling_count {
                 loop {
-                    record_received_bytes(8 << 10);
+                    record_received_bytes(chunk_bytes);
                     sleep(Duration::from_millis(500)).await;
                 }
             }
@@ -277,12 +277,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn several_trickles_do_not_prevent_the_repetition_of_a_failed_call() {
         for trickling_count in 1..=3 {
-            check_read_ends(trickling_count, tonic::Status::unavailable("restarting")).await;
+            check_read_ends(trickling_count, 8 << 10, tonic::Status::unavailable("restarting"))
+                .await;
         }
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_failed_call_is_repeated_beside_a_silent_one() {
+        check_read_ends(1, 0, tonic::Status::unavailable("restarting")).await;
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_refusal_for_the_read_budget_is_repeated_during_a_trickle() {
-        check_read_ends(1, tonic::Status::resource_exhausted("read budget")).await;
+        check_read_ends(1, 8 << 10, tonic::Status::resource_exhausted("read budget")).await;
     }
 }
