@@ -1,7 +1,7 @@
 # K962: a trickled response holds a read after one failure of an honest validator
 
-**Found by.** The model-made `test_faulty_server.py`, by accident: 32 readers of one key exceeded a validator's limit of connections, and `checkpoint get` then hung for 120 s.
-That test now runs 15 readers, and the test below causes the failure on purpose.
+**Found by.** The model-made `test_faulty_server.py`, by accident: honest validators closed connections of 32 readers of one key, probably at their limit for a key, and `checkpoint get` then hung for 120 s.
+The test below causes the failure on purpose.
 
 **Symptom.** While one validator trickles, a read that needs an honest validator whose call has failed once waits for minutes, although that validator is back.
 

@@ -315,10 +315,9 @@ def test_every_read_returns_the_true_result(
     ledger: Ledger, server_type: type[HonestServer]
 ) -> None:
     ledger.set_false_history(server_type is ForgingServer)
-    # With these two, the readers mostly wait. A validator keeps 32 connections of their one key,
-    # and a command can have two.
+    # With these two, the readers mostly wait.
     is_slow = server_type in [faulty_server.TricklingServer, faulty_server.WithholdingServer]
-    run_cases(lambda name: ledger.check_case(server_type, name), 15 if is_slow else 8)
+    run_cases(lambda name: ledger.check_case(server_type, name), 32 if is_slow else 8)
     assert [it["validator"] for it in ledger.list_convictions()] == [FAULTY_VALIDATOR]
 
 
