@@ -333,3 +333,56 @@ def test_after_covers_the_content_of_a_record_without_streams(devnet: Devnet) ->
             client.submit(replace(source, payload=b"changed"))
         with pytest.raises(PredecessorFailedError):
             client.submit(replace(build_record(StreamUpdate("plain", 0)), after=source.request_id))
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K980")
+def test_an_append_does_not_await_an_unrelated_batch(devnet: Devnet) -> None:
+    async def submit_updates() -> None:
+        config = ClientConfig(max_pending_requests=8)
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
+            waiting_batch = asyncio.ensure_future(client.submit_many(waiting_records))
+            batch = asyncio.ensure_future(client.submit_many(records))
+            append = asyncio.ensure_future(client.submit(build_record(StreamUpdate("unrelated"))))
+            try:
+                await batch
+                await asyncio.wait_for(append, 3)
+            finally:
+                waiting_batch.cancel()
+
+    source_id = build_record().request_id
+    waiting_records = [
+        replace(build_record(StreamUpdate(f"queued-{it}", 0)), after=source_id) for it in range(100)
+    ]
+    records = [build_record(StreamUpdate("unrelated", it)) for it in range(100)]
+    asyncio.run(submit_updates())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K981")
+def test_an_append_does_not_pass_an_unsent_retry_with_changed_content(devnet: Devnet) -> None:
+    creation = build_record(StreamUpdate("changed retry", 0))
+    invalid, changed = replace(build_record(), trade_id="invalid "), replace(creation, payload=b"")
+    with devnet.open_client() as client:
+        client.submit(creation)
+        with pytest.raises(FormatError):
+            client.submit_many([invalid, *(build_record() for _ in range(200)), changed])
+        with pytest.raises(PredecessorFailedError):
+            client.submit(build_record(StreamUpdate("changed retry")))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K982")
+def test_a_single_retry_keeps_the_order_of_its_batch(devnet: Devnet) -> None:
+    async def submit_updates() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(client.submit_many([second, third]), 1)
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(client.submit(third), 1)
+            await client.submit(first)
+            proof = await client.prove_stream("retry order")
+        assert proof.entries[0].entry.request.payload == b"first"
+
+    update = StreamUpdate("retry order")
+    first = replace(build_record(update), payload=b"first")
+    second = replace(build_record(update), payload=b"second", after=first.request_id)
+    third = replace(build_record(update), payload=b"third")
+    asyncio.run(submit_updates())
