@@ -16,3 +16,5 @@ those syncs also waits for the running one. That is up to six syncs, while the r
 **Test.** `leaders_keep_their_terms_while_all_disks_are_slow`. It was not run again on real processes.
 
 **Cost.** While a quorum's syncs take over 150 ms, a faulty leader can delay a batch by three times that excess longer.
+
+**What remains.** In a model-made test on real processes, with four validators and one of them paused, the longest gap was still 10.4 to 11.6 s with every fsync at 700 ms, and 6.7 s at 400 ms. Each is one run.
