@@ -19,3 +19,32 @@ Every run certified all 1,326,001 requests, with 9 switches and no violation. Fo
 This ledger is too small to show the cost of the whole check.
 
 [On 31 machines with disks](where-the-time-goes.md#all-runs), a sync of the vote log takes 4.0 to 4.4 ms instead of 2.4.
+
+## On 50 million records
+
+Release 0.4.0 (7e72eb0a) against c09f7e1b. Each ran three times, alternately and without a warm-up, on a virtual machine (AMD EPYC, 32 cores, 126 GiB, Linux 6.18) whose host had other tenants.
+The data was on tmpfs and was deleted after each run, so **the second fsync costs nothing here either.** The load is 40,000 tx/s. Validator 1 is down from 11 to 13 s, and the key of validator 2 is rotated at 51 s.
+
+```sh
+cargo build --release -p kiravale --features fault-injection
+target/release/kiravale bench workloads/old_ledger.toml --data-directory /dev/shm/old_ledger_data --report report.json
+```
+
+| `old_ledger.toml`, three runs | 0.4.0 | c09f7e1b |
+|---|---|---|
+| p50/p99 before the faults (0 to 10 s), ms | 123/158; 122/149; 124/192 | 117/144; 117/147; 116/145 |
+| p50/p99 with the crash (10 to 50 s), ms | 149/221; 148/222; 161/405 | 146/214; 142/214; 140/213 |
+| p50/p99 with the rotation (50 to 100 s), ms | 118/173; 117/164; 122/164 | 142/187; 135/187; 134/186 |
+| Longest commit gap, s | 0.14; 0.19; 0.13 | 0.12; 0.11; 0.13 |
+| BFT mode after the crash, from and to s | 13.0–43.7; 11.1–46.7; 13.1–56.6 | 13.1–45.6; 13.1–42.4; 13.1–41.2 |
+| Its duration, s | 30.7; 35.6; over 38 | 32.6; 29.4; 28.2 |
+| BFT mode after the rotation, from and to s | 51.3–56.6; 51.2–56.6; 51.4–56.6 | 51.3–88.3; 51.3–84.4; 51.3–84.1 |
+| **Its duration, s** | **5.3; 5.4; 5.2** | **37.0; 33.2; 32.8** |
+| CPU seconds of the whole run, with the preload and the checker | 3,093; 3,083; 3,029 | 3,464; 3,367; 3,303 |
+| Seconds for which the processors waited for the host | 28; 9; 420 | 17; 23; 30 |
+
+All six runs were valid and passed, with all 4,001,708 requests certified and no violation. Each had 5 switches, except the third of 0.4.0, which had 3: the host delayed it most, and it was still in BFT mode at the rotation.
+
+**A rotation now keeps this ledger in BFT mode for 33 s instead of 5 s** (medians). In that phase, p50 rises from 118 to 135 ms and p99 from 164 to 187 ms. The whole run takes 9% more CPU time.
+The time in BFT mode after a crash is about 30 s in both, and the commit gap is no longer than before.
+The whole check before each Match is the likely cause, but the comparison includes every change between the two commits and does not isolate it.

@@ -1,4 +1,7 @@
-# L11: returning validators stayed behind under load (reduced, open)
+# L11: returning validators stay behind under load (open)
+
+**The fix below is reverted,** and kept as [a patch](bug-l11-catch-up-under-load.patch). With it, `test_optimistic_mode_returns_on_a_link_with_three_times_the_load` passed once and failed once:
+BFT mode lasted over 60 s after the restart. That failure is not traced, and the fix is only its likeliest cause. The two expected failures in `catch_up/tests/pipelining.rs` are back.
 
 **Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 

@@ -330,8 +330,6 @@ pub const REJOIN_INTERVAL: Duration = ms(1000);
 pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
 /// A validator unsubscribes from batches at this multiple of the lag at which it subscribes again.
 pub const UNSUBSCRIBE_LAG_FACTOR: u32 = 2;
-/// It subscribes at that higher lag too, once its download has not lowered the lag for this long.
-pub const STEADY_LAG_DURATION: Duration = ms(8000);
 /// The first pause of batch fetches during a download. It doubles after each round of requests.
 pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
 /// How long a download may outlast its targets after a start or a long gap. It is limited, because only

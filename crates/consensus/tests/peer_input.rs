@@ -487,56 +487,6 @@ fn no_batch_is_fetched_before_or_between_the_downloads_of_a_start() {
     assert!((30..33).contains(&first_fetch_s), "first_fetch_s is {first_fetch_s}");
 }
 
-/// D5: the download keeps the validator 4 s behind, and the ledger grows by one block per step.
-#[test]
-fn steady_lag_ends_with_a_subscription_a_final_download_and_fetches() {
-    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
-    let mut height = 1000;
-    let mut run_steps = |core: &mut Core, step_count: usize, receiver_lag_ms: u32| {
-        let mut run_step = |_| {
-            height += 1;
-            core.run_step(build_heartbeats_at(height).map(|mut event| {
-                if let Event::Message(_, Message::Heartbeat(heartbeat)) = &mut event {
-                    heartbeat.receiver_lag_ms = receiver_lag_ms;
-                    heartbeat.head_timestamp = Timestamp(u64::MAX);
-                }
-                event
-            }))
-        };
-        Vec::from_iter((0..step_count).flat_map(&mut run_step))
-    };
-    let list_targets = |actions: &[Action]| {
-        let get_target = |action: &Action| match *action {
-            Action::CatchUp { target_height, is_target_final, .. } => {
-                Some(is_target_final.then_some(target_height))
-            }
-            _ => None,
-        };
-        Vec::from_iter(actions.iter().filter_map(get_target))
-    };
-    run_steps(&mut core, 10, 20_000);
-    assert!(list_targets(&run_steps(&mut core, 70, 4000)).iter().all(Option::is_none));
-    run_steps(&mut core, 30, 4000);
-    let targets = list_targets(&run_steps(&mut core, 10, 4000));
-    let final_height = targets[0].expect("the download has no final target");
-    assert!(targets.iter().all(|&target| target == Some(final_height)), "{targets:?}");
-
-    let parent = Header { height: final_height, ..core.genesis.header };
-    let block = build_block(parent, &sign_chain(&core.consortium, 1, 1)[0]);
-    let (import, head) = (build_import(&core, parent), build_head_event(&core, block.header));
-    core.run_step([import, head]);
-    core.run_step([Event::Message(OWNER, Message::Block(block))]);
-    let is_chain_fetch = |action: &Action| {
-        matches!(action, Action::Send(_, Message::Fetch(items))
-            if matches!(items[..], [FetchItem::Chain(..)]))
-    };
-    let actions = run_steps(&mut core, 10, 4000);
-    assert!(actions.iter().any(is_chain_fetch), "the lost batch is not fetched");
-    assert_eq!(list_targets(&actions), []);
-    // No holder answers.
-    assert_eq!(list_targets(&run_steps(&mut core, 30, 4000)).last(), Some(&None));
-}
-
 /// D5: the peers send one heartbeat per second, and their answers to the query are late.
 #[test]
 fn download_before_the_first_vote_needs_one_heartbeat_per_second() {

@@ -6,8 +6,7 @@ use std::time::Duration;
 use kiravale_types::{Header, Height, ValidatorIndex, ValidatorSet};
 
 use super::block_tree::MAX_DEPTH;
-use super::lag::{LagTrend, compute_stage, get_confirmed_height};
-use super::subscription::Subscription;
+use super::lag::{compute_stage, get_confirmed_height};
 use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
@@ -29,8 +28,6 @@ pub(crate) struct CatchUp {
     continues_until: Duration,
     /// The validators whose heartbeat has ever arrived, and this one.
     heard_count: usize,
-    lag_trend: LagTrend,
-    subscription: Subscription,
 }
 
 impl CatchUp {
@@ -48,13 +45,9 @@ impl CatchUp {
 
     /// Returns whether the stage has changed. `head` is the committed header.
     pub fn update_stage(&mut self, env: &mut Environment, head: &Header, is_voting: bool) -> bool {
-        let stage = compute_stage(env, head, is_voting, &mut self.lag_trend);
+        let stage = compute_stage(env, head, is_voting);
         let has_changed = stage != env.peers.get_stage(env.config.own_index);
         if has_changed {
-            let has_subscribed =
-                stage == SyncStage::Subscribed && env.peers.is_far_behind(env.config.own_index);
-            self.subscription =
-                if has_subscribed { Subscription::start(env) } else { Subscription::None };
             env.peers.set_own_stage(stage);
             env.count_branch(match stage {
                 SyncStage::Live => "sync_stage_live",
@@ -73,14 +66,10 @@ impl CatchUp {
             self.deadline = (height < self.target_height).then_some(deadline);
         }
         let is_far_behind = env.peers.is_far_behind(env.config.own_index);
-        let is_returning = is_far_behind || self.subscription != Subscription::None;
-        let confirmed_height = is_returning.then(|| get_confirmed_height(env));
+        let confirmed_height = is_far_behind.then(|| get_confirmed_height(env));
         let target_height = self.target_height.max(confirmed_height.unwrap_or_default());
-        self.subscription.update_state(env, height, target_height);
-        let (final_height, is_building) =
-            (self.subscription.get_final_height(), self.subscription.is_building());
-        self.is_active = !is_building
-            && (is_returning || self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline)));
+        self.is_active =
+            is_far_behind || self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
             env.fetcher.restart_pause(env.get_time());
@@ -95,8 +84,7 @@ impl CatchUp {
         // Fetches between two targets would fill a slow link, and so keep this validator behind.
         let is_continued =
             env.fetcher.selector.is_downloading && env.get_time() < self.continues_until;
-        let is_download_needed =
-            !is_building && (self.is_active || is_off_live_path || is_continued);
+        let is_download_needed = self.is_active || is_off_live_path || is_continued;
         let is_ahead = |&peer: &ValidatorIndex| {
             is_download_needed && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
         };
@@ -138,11 +126,7 @@ impl CatchUp {
             }
             if !sources.is_empty() {
                 env.count_branch("catch_up_requested");
-                env.push_action(Action::CatchUp {
-                    target_height: final_height.unwrap_or(target_height),
-                    is_target_final: final_height.is_some(),
-                    sources,
-                });
+                env.push_action(Action::CatchUp { target_height, sources });
             }
         }
     }

@@ -9,32 +9,11 @@ use crate::Heartbeat;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{
-    LIVE_PATH_TIMEOUT, STEADY_LAG_DURATION, SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR,
-};
-
-/// The lag of a download when it last fell by a tenth, and the time of that.
-#[derive(Default)]
-pub(super) struct LagTrend(Option<(Duration, Duration)>);
-
-impl LagTrend {
-    /// Returns whether the lag has stopped falling.
-    fn add_sample(&mut self, stage: SyncStage, lag: Duration, now: Duration) -> bool {
-        self.0.take_if(|(lowest, _)| stage != SyncStage::Downloading || lag < *lowest * 9 / 10);
-        stage == SyncStage::Downloading
-            && self.0.get_or_insert((lag, now)).1 + STEADY_LAG_DURATION <= now
-    }
-}
+use crate::policy::{LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR};
 
 /// Returns the stage that follows the current one. `head` is the committed header.
-pub(super) fn compute_stage(
-    env: &Environment,
-    head: &Header,
-    is_voting: bool,
-    trend: &mut LagTrend,
-) -> SyncStage {
+pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -> SyncStage {
     let (stage, lag) = (env.peers.get_stage(env.config.own_index), measure_lag(env, head));
-    let is_lag_steady = trend.add_sample(stage, lag, env.get_time());
     let stall_timeout = env.config.parameters.stall_timeout;
     let max_live_lag = stall_timeout / if stage == SyncStage::Live && is_voting { 1 } else { 2 };
     // An import lowers the lag only for a moment, unless the live path continues from it.
@@ -44,11 +23,11 @@ pub(super) fn compute_stage(
         return SyncStage::Live;
     }
     // A download ends two round trips behind its source. Live traffic then slows its last part, and
-    // to unsubscribe again would waste the stored batches. Busy sources can keep it further behind.
+    // to unsubscribe again would waste the stored batches.
     let max_subscribed_lag = (stall_timeout + 2 * env.timing.quorum_round_trip)
         * match stage {
-            SyncStage::Downloading if !is_lag_steady => 1,
-            SyncStage::Downloading | SyncStage::Live => UNSUBSCRIBE_LAG_FACTOR,
+            SyncStage::Downloading => 1,
+            SyncStage::Live => UNSUBSCRIBE_LAG_FACTOR,
             SyncStage::Subscribed => 2 * UNSUBSCRIBE_LAG_FACTOR,
         };
     let is_gap_short = get_confirmed_height(env).0 <= head.height.0 + SUBSCRIBED_BLOCK_COUNT;

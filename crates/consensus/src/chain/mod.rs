@@ -5,7 +5,6 @@ mod block_tree;
 mod catch_up;
 mod lag;
 mod pending;
-mod subscription;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

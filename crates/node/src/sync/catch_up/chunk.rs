@@ -48,8 +48,6 @@ pub(super) struct Chunk {
 /// The result of [`Chunk::judge_source`].
 pub(super) enum ChunkVerdict {
     Certified,
-    /// The receipt's head names a validator set that is not known, as an honest source's does after a change.
-    Undecided,
     /// With evidence if the receipt proves its signer faulty.
     Wrong(Option<Box<Evidence>>),
 }
@@ -185,7 +183,6 @@ impl Chunk {
                 accusation,
                 self.recent_head.clone(),
             )))),
-            Verdict::Undecided(_) => ChunkVerdict::Undecided,
             _ => ChunkVerdict::Wrong(None),
         }
     }

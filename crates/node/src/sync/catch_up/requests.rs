@@ -19,7 +19,7 @@ use tokio::sync::{Notify, oneshot};
 use super::ancestry::ProvenHashes;
 use super::chunk::{Chunk, ChunkVerdict, RecentHead, get_recent_hash};
 use super::download::{DownloadError, run_blocking};
-use super::hedging::{HedgePolicy, fetch_hedged};
+use super::hedging::{CHUNK_HEDGE_FACTOR, HedgePolicy, fetch_hedged};
 use super::sharing::SharedChunks;
 use super::sources::{MAX_TIMEOUT, SourceSelector};
 use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
@@ -156,13 +156,6 @@ impl Requester {
         let requester = self.clone();
         let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
             ChunkVerdict::Certified => true,
-            // The set change that follows starts a new session, with all sources.
-            ChunkVerdict::Undecided => {
-                let source = chunk.source;
-                tracing::info!(%source, "a catch-up source names an unknown validator set");
-                requester.lock_selector().exclude_source(source);
-                false
-            }
             ChunkVerdict::Wrong(evidence) => {
                 requester.report_faulty_source(chunk.source, chunk.start, evidence);
                 false
@@ -186,7 +179,7 @@ impl Requester {
             let mut peers = self.list_connected_peers();
             peers.retain(|peer| !sources.contains(peer));
             peers.extend(&sources);
-            let delay = self.lock_selector().get_chunk_hedge_delay(&peers);
+            let delay = self.lock_selector().get_hedge_delay(&peers, CHUNK_HEDGE_FACTOR);
             HedgePolicy { sources: if is_stalled { peers } else { sources }, delay, fan_out: 1 }
         };
         // Repetitions do not wait for the window, which sources that hang could fill.
@@ -305,8 +298,7 @@ impl PendingRequest<'_> {
 
     pub async fn request_shared_chunk(self, positions: Range<Position>) -> Option<Chunk> {
         let chunk = self.receive_chunk(positions).await?;
-        let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
-        selector.limit_window_growth(|it| it.record_shared_chunk(self.source, latency));
+        self.requester.lock_selector().record_shared_chunk(self.source, self.started_at.elapsed());
         Some(chunk)
     }
 
@@ -314,8 +306,7 @@ impl PendingRequest<'_> {
         let chunk = self.receive_chunk(positions).await?;
         let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
         if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
-            selector.record_arrival(self.source, self.started_at);
-            selector.limit_window_growth(|it| it.record_chunk(self.source, latency));
+            selector.record_chunk(self.source, latency);
         } else {
             selector.record_response(self.source, latency);
         }

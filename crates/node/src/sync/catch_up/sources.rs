@@ -52,8 +52,6 @@ struct SourceState {
     sample: Option<(Duration, Instant)>,
     /// The lowest latency of a recent response, and its time.
     fastest_response: Option<(Duration, Instant)>,
-    /// The moving average of the time between two chunks while requests wait, and when the last arrived.
-    chunk_interval: Option<(Duration, Instant)>,
 }
 
 impl SourceSelector {
@@ -94,15 +92,11 @@ impl SourceSelector {
         self.excluded.contains(source)
     }
 
-    /// Returns whether `peer` is excluded, or has held a request for its target latency or for half of the
-    /// hedge delay of `sources`.
+    /// Returns whether `peer` is excluded, or has held a request for half of the hedge delay of `sources`.
     pub fn is_late(&self, peer: ValidatorIndex, sources: &[ValidatorIndex]) -> bool {
+        let started_at = self.sources.get(&peer).and_then(|state| state.start_times.first());
         let max_age = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR) / 2;
-        let is_late = |state: &SourceState| {
-            let max_age = max_age.min(state.get_target_latency());
-            state.start_times.first().is_some_and(|time| time.elapsed() > max_age)
-        };
-        self.is_excluded(peer) || self.sources.get(&peer).is_some_and(is_late)
+        self.is_excluded(peer) || started_at.is_some_and(|time| time.elapsed() > max_age)
     }
 
     /// Records a chunk of a peer that was not selected by its latency, and so must not shrink the window.
@@ -115,7 +109,7 @@ impl SourceSelector {
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.count_requests() >= self.window
+        self.sources.values().map(|state| state.start_times.len()).sum::<usize>() >= self.window
     }
 
     /// Returns the nominal length of the next range's chunks. On a slow link they are short, so that a
@@ -157,20 +151,6 @@ impl SourceSelector {
         latencies.sort_unstable();
         let latency = latencies.get(latencies.len().saturating_sub(self.weak_quorum));
         (factor * latency.copied().flatten().unwrap_or_default()).max(MIN_TIMEOUT)
-    }
-
-    /// Like [`Self::get_hedge_delay`], for a chunk. While most of the window is unused, the link is idle
-    /// and the import waits for the slowest sources, so the delay follows the fastest one.
-    pub fn get_chunk_hedge_delay(&self, sources: &[ValidatorIndex]) -> Duration {
-        let delay = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR);
-        let samples = self.sources.values().filter_map(|state| state.sample);
-        let recent_samples = samples.filter(|(_, time)| time.elapsed() < RESPONSE_RETENTION);
-        match recent_samples.map(|(latency, _)| latency).min() {
-            Some(latency) if 2 * self.count_requests() < self.window => {
-                delay.min((CHUNK_HEDGE_FACTOR * latency).max(MIN_TIMEOUT))
-            }
-            _ => delay,
-        }
     }
 
     pub fn start_request(&mut self, source: ValidatorIndex, started_at: Instant) {
@@ -226,23 +206,6 @@ impl SourceSelector {
         self.chunk_bytes = byte_count.clamp(MIN_CHUNK_BYTES, CHUNK_BYTES);
     }
 
-    /// Records the arrival of a full chunk that was requested at `started_at`.
-    pub fn record_arrival(&mut self, source: ValidatorIndex, started_at: Instant) {
-        let last = &mut self.sources.entry(source).or_default().chunk_interval;
-        let sample = last.map_or(started_at, |(_, time)| time.max(started_at)).elapsed();
-        let interval = last.map_or(sample, |(interval, _)| (3 * interval + sample) / 4);
-        *last = Some((interval, Instant::now()));
-    }
-
-    /// Calls `record_sample`, which may grow the window only if three quarters of that are in use. Otherwise
-    /// it would grow without a test, and the next long range would queue at the slowest source for seconds.
-    pub fn limit_window_growth(&mut self, record_sample: impl FnOnce(&mut Self)) {
-        let is_used = 4 * self.count_requests() >= 3 * self.window;
-        let max_window = if is_used { MAX_WINDOW } else { self.window };
-        record_sample(self);
-        self.window = self.window.min(max_window);
-    }
-
     /// An outage delays only requests that overlap, whereas a slow link also delays the next ones.
     pub fn record_response(&mut self, source: ValidatorIndex, latency: Duration) {
         let earlier = self.sources.values().filter_map(|state| state.get_response_latency(latency));
@@ -258,10 +221,6 @@ impl SourceSelector {
     pub fn record_failure(&mut self, source: ValidatorIndex) {
         let latency = self.sources.entry(source).or_default().get_latency();
         self.set_latency(source, latency.max(MIN_TIMEOUT));
-    }
-
-    pub fn count_requests(&self) -> usize {
-        self.sources.values().map(|state| state.start_times.len()).sum()
     }
 
     /// Returns an upper bound of the nearest source's round trip, which no shorter chunk can avoid.
@@ -289,11 +248,7 @@ impl SourceState {
 
     /// Returns how long the requests in flight take, if that exceeds the target.
     fn get_backlog(&self) -> Option<Duration> {
-        // Without that prediction, the only source with no backlog would get all requests of a new range.
-        let interval = self.chunk_interval.map_or(Duration::ZERO, |(interval, _)| interval);
-        let predicted_latency = interval * (self.start_times.len() as u32 + 1);
-        let latency =
-            self.start_times.first()?.elapsed().max(self.get_latency()).max(predicted_latency);
+        let latency = self.start_times.first()?.elapsed().max(self.get_latency());
         (latency > self.get_target_latency()).then_some(latency)
     }
 
@@ -364,50 +319,6 @@ mod tests {
             (0..request_count).for_each(|_| selector.start_request(source, Instant::now()));
         }
         assert_eq!(selector.select_source([SOURCES[0], SOURCES[1]]), Some(SOURCES[1]));
-    }
-
-    #[test]
-    fn the_only_source_without_a_backlog_does_not_get_all_requests_of_a_range() {
-        let mut selector = SourceSelector::new(2);
-        for (source, latency_ms) in [(SOURCES[0], 200), (SOURCES[1], 200), (SOURCES[1], 2000)] {
-            selector.record_chunk(source, Duration::from_millis(latency_ms));
-        }
-        selector.record_arrival(SOURCES[0], Instant::now() - Duration::from_millis(200));
-        selector.start_request(SOURCES[1], Instant::now());
-        for _ in 0..20 {
-            let source = selector.select_source([SOURCES[0], SOURCES[1]]).unwrap();
-            selector.start_request(source, Instant::now());
-        }
-        assert!(selector.sources[&SOURCES[1]].start_times.len() > 1);
-    }
-
-    #[test]
-    fn the_window_grows_only_while_it_is_used() {
-        let mut selector = SourceSelector::new(2);
-        for expected_window in [MIN_WINDOW, MIN_WINDOW, MIN_WINDOW + 1] {
-            selector.start_request(SOURCES[0], Instant::now());
-            selector.limit_window_growth(|it| it.record_chunk(SOURCES[0], DEFAULT_LATENCY));
-            selector.limit_window_growth(|it| it.record_chunk(SOURCES[0], DEFAULT_LATENCY));
-            assert_eq!(selector.window, expected_window);
-        }
-    }
-
-    #[test]
-    fn a_chunk_is_repeated_sooner_while_most_of_the_window_is_unused() {
-        let mut selector = SourceSelector::new(2);
-        selector.responses_expire_at += MAX_TIMEOUT;
-        for source in &SOURCES[..2] {
-            selector.record_chunk(*source, 2 * MIN_TIMEOUT);
-        }
-        selector.record_chunk(SOURCES[2], DEFAULT_LATENCY);
-        selector
-            .sources
-            .values_mut()
-            .flat_map(|it| &mut it.sample)
-            .for_each(|it| it.1 += MAX_TIMEOUT);
-        assert_eq!(selector.get_chunk_hedge_delay(&SOURCES), MIN_TIMEOUT);
-        (0..MIN_WINDOW).for_each(|_| selector.start_request(SOURCES[0], Instant::now()));
-        assert!(selector.get_chunk_hedge_delay(&SOURCES) >= 8 * MIN_TIMEOUT);
     }
 
     #[test]
