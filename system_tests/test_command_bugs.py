@@ -5,6 +5,8 @@ import signal
 import subprocess
 from uuid import uuid4
 
+import pytest
+
 from system_tests.support import EXECUTABLE, SDK_PYTHON, TIMEOUT_S, Devnet
 from system_tests.test_key_rotation import rotate_key
 from system_tests.test_keys import RECORD_OPTIONS
@@ -68,9 +70,12 @@ def test_a_piped_password_opens_two_keys(devnet: Devnet) -> None:
     assert result.returncode == 0, result.stderr
 
 
-def test_a_password_file_with_crlf_opens_the_key_that_openssl_made_with_it(devnet: Devnet) -> None:
-    devnet.run_script(r"""
-        printf '\xef\xbb\xbfsecret\r\n' > crlf-password
+@pytest.mark.parametrize("line", [b"secret\r\n", b"\xef\xbb\xbfsecret\r\n"])
+def test_a_password_file_with_crlf_opens_the_key_that_openssl_made_with_it(
+    devnet: Devnet, line: bytes
+) -> None:
+    (devnet.working_directory / "crlf-password").write_bytes(line)
+    devnet.run_script("""
         openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out with-cr.pem -passout file:crlf-password
         openssl pkcs8 -topk8 -in "$KIRAVALE_KEY" -out without-cr.pem -passout pass:secret
         for key in with-cr.pem without-cr.pem; do

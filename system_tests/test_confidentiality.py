@@ -330,7 +330,9 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
         jq '.version = 2' disclosure.json > alike-version.json
         install -m 644 member-1.pem alike-readable.pem
         printf '\\xef\\xbb\\xbfsecret\\r\\n' > alike-password
-        openssl pkcs8 -topk8 -in member-1.pem -out alike.pem -passout file:alike-password""")
+        openssl pkcs8 -topk8 -in member-1.pem -out alike.pem -passout file:alike-password
+        echo secret > alike-plain-password
+        openssl pkcs8 -topk8 -in member-1.pem -out alike-plain.pem -passout pass:secret""")
     names = ["copy", "long", "attachment", "proof", "key", "version"]
     documents = [
         "payment.json",
@@ -339,10 +341,12 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
         *(f"alike-{it}.json" for it in names),
     ]
     keys = ["--encryption-key=member-2.pem", "--encryption-key=alike.pem"]
+    plain_key = "--encryption-key=alike-plain.pem"
     output_path = tmp_path / "output"
 
     def run_verifier(*command: str | Path) -> tuple[int, str, Any]:
-        environment = guide.environment | {"KIRAVALE_KEY_PASSWORD_FILE": "alike-password"}
+        password_path = "alike-plain-password" if plain_key in command else "alike-password"
+        environment = guide.environment | {"KIRAVALE_KEY_PASSWORD_FILE": password_path}
         process = subprocess.run(
             command,
             cwd=guide.working_directory,
@@ -362,6 +366,7 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
             [],
             keys,
             [keys[0], "--json"],
+            [keys[0], plain_key],
             ["--encryption-key=alike-readable.pem"],
             [*keys, "--json"],
             [f"--payload-output={output_path}"],

@@ -182,9 +182,7 @@ def test_a_backup_names_its_validator_although_the_key_is_unreadable(new_devnet:
     path = new_devnet.stop_devnet_validator(3)
     key_path = (path / "validator.key").rename(new_devnet.working_directory / "moved.key")
     (path / "validator.key").symlink_to("absent.key")
-    new_devnet.run_script(
-        f"kiravale backup --data-directory {path} --output backup --accept-prefix"
-    )
+    new_devnet.run_script(f"kiravale backup --data-directory {path} --output backup")
     public_key = new_devnet.run_json_command("keygen", str(key_path), "--show")["public_key"]
     assert (
         new_devnet.working_directory / "backup/owner-public-key"

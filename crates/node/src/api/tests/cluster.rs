@@ -32,7 +32,7 @@ use crate::common::verification::VerificationPool;
 use crate::storage::ledger_thread::LedgerObserver;
 
 /// It only turns a hang into a failure.
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const BLOCK_INTERVAL: Duration = Duration::from_millis(10);
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_millis(300);
 

@@ -49,12 +49,14 @@ async fn an_unknown_key_is_refused_finally_only_at_a_linearizable_head() {
         (&[2, 3], |status| status.read_barrier.height = Height(u64::MAX), false),
         (&[3], |status| status.read_barrier.height = Height(u64::MAX), true),
     ];
+    // A cluster's start and stop block the thread, and with it the connections of the other checks.
+    let clusters = join_all(cases.map(|_| Cluster::start())).await;
     let checks =
         cases.into_iter().enumerate().map(async |(index, (validators, update, is_final))| {
-            let (cluster, key) = (Cluster::start().await, SecretKey::generate());
+            let (cluster, key) = (&clusters[index], SecretKey::generate());
             validators.iter().for_each(|&it| cluster.validators[it].update_status(update));
-            assert_eq!(is_refusal_final(&cluster, &key).await, is_final, "case {index}");
-            assert_eq!(is_author_rejected(&cluster, &key).await, is_final, "case {index}");
+            assert_eq!(is_refusal_final(cluster, &key).await, is_final, "case {index}");
+            assert_eq!(is_author_rejected(cluster, &key).await, is_final, "case {index}");
         });
     join_all(checks).await;
 }

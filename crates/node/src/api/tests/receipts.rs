@@ -12,7 +12,7 @@ use kiravale_types::{Digest, Epoch, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::cluster::{Cluster, build_config, wait_for};
+use super::cluster::{Cluster, TEST_TIMEOUT, build_config, wait_for};
 use crate::api::FalseHistorySettings;
 
 #[derive(Default)]
@@ -33,9 +33,22 @@ impl ReadObserver for Archive {
 
 /// Returns an auditor whose home is validator 0.
 pub fn create_auditor(cluster: &Cluster) -> (Client, Arc<Archive>) {
+    create_configured_auditor(cluster, build_config())
+}
+
+/// Returns an auditor whose reads all receive the answer of validator 0. A reader leaves its home
+/// validator if that is slow, or not in the first quorum that confirms the head. So this stops
+/// validator 3, which leaves exactly one quorum, and disables hedging.
+pub async fn create_pinned_auditor(cluster: &Cluster) -> (Client, Arc<Archive>) {
+    cluster.crash_validator(3).await;
+    let config = ClientConfig { response_timeout: TEST_TIMEOUT, ..build_config() };
+    create_configured_auditor(cluster, config)
+}
+
+fn create_configured_auditor(cluster: &Cluster, config: ClientConfig) -> (Client, Arc<Archive>) {
     let archive = Arc::<Archive>::default();
     let (home, read_observer) = (Some(ValidatorIndex(0)), Some(archive.clone() as _));
-    let config = ClientConfig { home, read_observer, ..build_config() };
+    let config = ClientConfig { home, read_observer, ..config };
     (cluster.create_configured_client(&cluster.auditor_key, config), archive)
 }
 

@@ -8,7 +8,7 @@ use kiravale_types::stream::{StreamCondition, StreamProof};
 use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, ValidatorIndex};
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
-use super::receipts::create_auditor;
+use super::receipts::{create_auditor, create_pinned_auditor};
 use crate::api::FalseHistorySettings;
 
 pub fn build_record(versions: &[(&str, u64)]) -> Record {
@@ -170,27 +170,13 @@ async fn no_edit_of_a_proof_hides_a_version() {
 async fn an_omitted_version_is_returned_and_becomes_evidence() {
     let cluster = Cluster::start().await;
     wait_for(cluster.create_client(1).submit(build_record(&[("title", 0)]))).await.unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let log_path = directory.path().join("false-responses");
-    let settings = FalseHistorySettings {
-        start: Position(0),
-        readers: Some(vec![cluster.auditor_key.get_public_key()]),
-        log_path: Some(log_path.clone()),
-    };
+    let readers = Some(vec![cluster.auditor_key.get_public_key()]);
+    let settings = FalseHistorySettings { start: Position(0), readers, log_path: None };
     cluster.validators[0].api.set_false_history(Some(settings));
-    // A reader leaves its home validator if that is not among the first quorum to confirm the head.
-    let archive = wait_for(async {
-        loop {
-            let (auditor, archive) = create_auditor(&cluster);
-            let (status, proof) = auditor.prove_stream("title").await.unwrap();
-            assert_eq!(status.version, 1);
-            proof.verify(&cluster.fixture.committee).unwrap();
-            if log_path.exists() {
-                return archive;
-            }
-        }
-    })
-    .await;
+    let (auditor, archive) = create_pinned_auditor(&cluster).await;
+    let (status, proof) = wait_for(auditor.prove_stream("title")).await.unwrap();
+    assert_eq!(status.version, 1);
+    proof.verify(&cluster.fixture.committee).unwrap();
     let evidence = archive.evidence.lock().remove(0);
     assert_eq!(evidence.verify(&cluster.fixture.committee).unwrap().name, "member-0");
 }

@@ -8,7 +8,7 @@ use kiravale_types::limits::MAX_PAYLOAD_BYTES;
 use kiravale_types::{Entry, EntryKind, Position, SecretKey, Timestamp};
 
 use super::cluster::{Cluster, build_config, build_record, wait_for};
-use super::receipts::create_auditor;
+use super::receipts::{create_auditor, create_pinned_auditor};
 use crate::api::FalseHistorySettings;
 
 /// Submits one record per element of `records`, and returns the entries in ledger order.
@@ -80,7 +80,7 @@ async fn an_omitted_entry_is_returned_and_becomes_evidence() {
     let entries = submit_all(&cluster.create_client(1), records).await;
     let settings = FalseHistorySettings { start: Position(0), readers: None, log_path: None };
     cluster.validators[0].api.set_false_history(Some(settings));
-    let (auditor, archive) = create_auditor(&cluster);
+    let (auditor, archive) = create_pinned_auditor(&cluster).await;
     assert_eq!(read_timeline(&cluster, &auditor, "LC-1").await, entries);
     let evidence = archive.evidence.lock().remove(0);
     assert_eq!(evidence.verify(&cluster.fixture.committee).unwrap().name, "member-0");
