@@ -22,7 +22,7 @@ call (`earlier_updates.rs`), and each left or made another case.
 
 An update now joins a chain only once its admission allows a link, so a link is only a way to send it early.
 
-**Appends.** The manual of 0.4.0 promises that an SDK's updates of one stream need not wait, are not reordered, and fail with a pending predecessor. So an update without an expected
+**Appends.** This order was [deleted later](bug-k971-k981-implicit-order-of-appends.md). The manual of 0.4.0 promises that an SDK's updates of one stream need not wait, are not reordered, and fail with a pending predecessor. So an update without an expected
 version has one more predecessor, unless it states another: the client's preceding update of that stream (`stream_order.rs`). A call leaves that order if it says nothing about the
 stream: a static refusal, a retry of a recorded id, or an append that is rejected, invalid or cancelled (K837 requires that). For the gateway, that manual says that concurrent calls have
 no order and need `after`, so an append there has no other predecessor.

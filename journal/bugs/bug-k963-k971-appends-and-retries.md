@@ -17,10 +17,4 @@
 
 **Cost.** Each record takes one more insertion into a map; not measured. The refusal of a retry can wait until its first call expires.
 
-**Still open.**
-
-- K966: a predecessor still waits behind a batch of over 3,135 waiting updates if it shares a stream with one, or ends that batch. Letting it pass would change which update precedes a later append.
-  That case of the test is an expected failure.
-- K964: a document that a Python batch without updates has not passed to the client yet counts as missing.
-- K971: `after` covers the content only of an update. If it names a record without streams whose retry conflicts, the successor is recorded, as in release 0.4.0.
-  That is an expected failure in `test_streams.py`; no fix was tried.
+**Since then.** These fixes left remainders and made K979 to K982, so [the order of appends was deleted](bug-k971-k981-implicit-order-of-appends.md), and with it most of them.

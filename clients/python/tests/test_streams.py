@@ -132,16 +132,11 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
     assert asyncio.run(submit_updates()) == 20
 
 
-def test_appends_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: Devnet) -> None:
-    """No `after` links them, so only the order of the calls can order them."""
-
-    async def submit_appends() -> list[int]:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            calls = [client.submit(build_record(StreamUpdate("appends"))) for _ in range(20)]
-            return [it.entry.position for it in await asyncio.gather(*reversed(calls))]
-
-    positions = asyncio.run(submit_appends())
-    assert positions == sorted(set(positions), reverse=True)
+def test_appends_keep_the_order_of_their_batch(devnet: Devnet) -> None:
+    with devnet.open_client() as client:
+        certificates = client.submit_many(build_record(StreamUpdate("appends")) for _ in range(200))
+    positions = [it.entry.position for it in certificates]
+    assert positions == sorted(set(positions))
 
 
 @pytest.mark.parametrize("method", ["submit", "start_submission", "submit_many"])
@@ -269,36 +264,35 @@ def test_a_skipped_update_that_was_never_sent_is_no_source_of_a_version(
             client.submit(second)
 
 
-@pytest.mark.parametrize(
-    "source_name",
-    [
-        "waiting-source",
-        pytest.param(
-            "waiting-0",
-            marks=pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K966"),
-        ),
-    ],
-)
-def test_a_batch_of_waiting_updates_does_not_block_their_predecessor(
-    devnet: Devnet, source_name: str
+@pytest.mark.parametrize("has_streams", [False, True])
+@pytest.mark.parametrize("route", ["separate", "shared stream", "last", "behind the last"])
+def test_a_batch_of_waiting_records_does_not_block_their_predecessor(
+    devnet: Devnet, route: str, has_streams: bool
 ) -> None:
-    async def submit_updates() -> None:
+    """K966."""
+
+    async def submit_records() -> None:
         config = ClientConfig(max_pending_requests=8)
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
-            batch = asyncio.ensure_future(client.submit_many(records))
-            try:
-                await asyncio.wait_for(client.submit(source), timeout_s)
-                await batch
-            finally:
-                batch.cancel()
+            calls = client.submit_many(records), client.submit_many(later_records)
+            await asyncio.wait_for(asyncio.gather(*calls), 60)
 
-    timeout_s = 60 if source_name == "waiting-source" else 3
-    source = build_record(StreamUpdate(source_name))
-    records = [
-        replace(build_record(StreamUpdate(f"waiting-{it}")), after=source.request_id)
-        for it in range(100)
-    ]
-    asyncio.run(submit_updates())
+    prefix = f"waiting {route} {has_streams}"
+    source = build_record(StreamUpdate(f"{prefix} {0 if route == 'shared stream' else 'source'}"))
+    updates = [[StreamUpdate(f"{prefix} {it}")] if has_streams else [] for it in range(100)]
+    records = [replace(build_record(*it), after=source.request_id) for it in updates]
+    later_records = [source]
+    if route == "last":
+        records.append(later_records.pop())
+    elif route == "behind the last":
+        records.append(build_record())
+        later_records = [replace(source, after=records[-1].request_id)]
+    asyncio.run(submit_records())
+
+
+def test_a_large_batch_in_reverse_order_is_recorded(devnet: Devnet) -> None:
+    with devnet.open_client(config=ClientConfig(max_pending_requests=64)) as client:
+        client.submit_many(reversed(build_pipeline("reversed", 150)), timeout_s=120)
 
 
 def test_an_append_does_not_pass_a_creation_with_a_wrong_type(devnet: Devnet) -> None:
@@ -309,7 +303,7 @@ def test_an_append_does_not_pass_a_creation_with_a_wrong_type(devnet: Devnet) ->
             client.submit(
                 replace(build_record(StreamUpdate("wrong type", 0)), payload=text_payload)
             )
-        with pytest.raises(PredecessorFailedError):
+        with pytest.raises(FormatError, match="version_observed"):
             client.submit(build_record(StreamUpdate("wrong type")))
 
 
@@ -324,7 +318,6 @@ def test_the_unsent_retry_of_a_recorded_update_blocks_no_append(devnet: Devnet) 
             client.submit(build_record(StreamUpdate("unsent retry")))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K971")
 def test_after_covers_the_content_of_a_record_without_streams(devnet: Devnet) -> None:
     source = build_record()
     with devnet.open_client() as client:
@@ -335,17 +328,16 @@ def test_after_covers_the_content_of_a_record_without_streams(devnet: Devnet) ->
             client.submit(replace(build_record(StreamUpdate("plain", 0)), after=source.request_id))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K980")
 def test_an_append_does_not_await_an_unrelated_batch(devnet: Devnet) -> None:
     async def submit_updates() -> None:
         config = ClientConfig(max_pending_requests=8)
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
             waiting_batch = asyncio.ensure_future(client.submit_many(waiting_records))
             batch = asyncio.ensure_future(client.submit_many(records))
-            append = asyncio.ensure_future(client.submit(build_record(StreamUpdate("unrelated"))))
+            append = asyncio.ensure_future(client.submit(append_record))
             try:
                 await batch
-                await asyncio.wait_for(append, 3)
+                await asyncio.wait_for(append, 60)
             finally:
                 waiting_batch.cancel()
 
@@ -354,10 +346,10 @@ def test_an_append_does_not_await_an_unrelated_batch(devnet: Devnet) -> None:
         replace(build_record(StreamUpdate(f"queued-{it}", 0)), after=source_id) for it in range(100)
     ]
     records = [build_record(StreamUpdate("unrelated", it)) for it in range(100)]
+    append_record = replace(build_record(StreamUpdate("unrelated")), after=records[-1].request_id)
     asyncio.run(submit_updates())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K981")
 def test_an_append_does_not_pass_an_unsent_retry_with_changed_content(devnet: Devnet) -> None:
     creation = build_record(StreamUpdate("changed retry", 0))
     invalid, changed = replace(build_record(), trade_id="invalid "), replace(creation, payload=b"")
@@ -366,23 +358,8 @@ def test_an_append_does_not_pass_an_unsent_retry_with_changed_content(devnet: De
         with pytest.raises(FormatError):
             client.submit_many([invalid, *(build_record() for _ in range(200)), changed])
         with pytest.raises(PredecessorFailedError):
+            client.submit(
+                replace(build_record(StreamUpdate("changed retry")), after=creation.request_id)
+            )
+        with pytest.raises(FormatError, match="version_observed"):
             client.submit(build_record(StreamUpdate("changed retry")))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K982")
-def test_a_single_retry_keeps_the_order_of_its_batch(devnet: Devnet) -> None:
-    async def submit_updates() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            with pytest.raises(TimeoutError):
-                await asyncio.wait_for(client.submit_many([second, third]), 1)
-            with pytest.raises(TimeoutError):
-                await asyncio.wait_for(client.submit(third), 1)
-            await client.submit(first)
-            proof = await client.prove_stream("retry order")
-        assert proof.entries[0].entry.request.payload == b"first"
-
-    update = StreamUpdate("retry order")
-    first = replace(build_record(update), payload=b"first")
-    second = replace(build_record(update), payload=b"second", after=first.request_id)
-    third = replace(build_record(update), payload=b"third")
-    asyncio.run(submit_updates())

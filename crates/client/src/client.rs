@@ -1,5 +1,6 @@
 //! The client of one key.
 
+mod batches;
 mod capacity;
 mod chained_calls;
 mod isolated_calls;
@@ -18,14 +19,14 @@ use kiravale_types::{
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
+pub use self::batches::{BatchCall, SubmissionBatch};
 pub(crate) use self::capacity::CallPermit;
 use self::capacity::Capacity;
 pub use self::capacity::compute_waiting_share;
-pub use self::update_calls::SubmissionBatch;
 use crate::connection::Identity;
 use crate::encryption::EncryptionError;
 use crate::evidence::submit_evidence;
-use crate::ordering::{Admission, BatchOrder, Chains, Dependency, Scope};
+use crate::ordering::{Admission, Chains, Dependency, ResultSender, Scope};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SignedRecord, SubmissionTask};
 use crate::validator_client::ConnectionPool;
@@ -235,7 +236,7 @@ impl Client {
     ///
     /// `docs/streams.md`, "Pipelining", states what a stream update builds on.
     pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        self.queue_record(record, None).await
+        self.start_batch().add_record(record).start_submission().await
     }
 
     /// In ordered mode, returns the ids of the failed and refused records, in the order in which
@@ -288,35 +289,12 @@ impl Client {
         self.queue_chained_record(record, Scope::Row { is_text, is_refused: true }).await
     }
 
-    async fn queue_record(
-        &self,
-        record: Record,
-        batch: Option<&Mutex<BatchOrder>>,
-    ) -> Result<Submission, Error> {
-        if self.get_identity().config.is_ordered {
-            self.queue_chained_record(record, Scope::Ordered).await
-        } else if !record.streams.is_empty() {
-            self.queue_update(record, batch).await
-        } else {
-            self.queue_unordered_record(record).await
-        }
-    }
-
+    /// Queues a record without streams, as a call that the `after` of no update names.
     pub(crate) async fn queue_unordered_record(&self, record: Record) -> Result<Submission, Error> {
-        let permit = match record.after {
-            None => {
-                let wait_guard = self.0.chains.wait_graph.add_call(record.request_id, None);
-                self.0.capacity.admit_independent_record(wait_guard).await.into()
-            }
-            Some(_) => {
-                record.check_after()?;
-                let mut admission = Admission::new(self.0.chains.clone(), Arc::new(record.clone()));
-                let mut permit = Box::pin(self.0.capacity.admit_record(&mut admission)).await;
-                permit.wait_guard = Some(admission.into_wait_guard());
-                permit.into()
-            }
-        };
-        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit))
+        record.check_after()?;
+        let admission = Admission::new(self.0.chains.clone(), Arc::new(record.clone()));
+        let permit = self.0.capacity.admit_plain_record(admission).await;
+        Ok(self.queue_job(self.sign_record(record, Dependency::default()).await?, permit, None))
     }
 
     /// Submits a request that any client key has signed, with the retries of [`Client::submit`].
@@ -335,7 +313,9 @@ impl Client {
                 permit.ok_or(Error::QueueFull(config.max_pending_requests))
             });
         match permit {
-            Ok(permit) => self.queue_job(SignedRecord { request, selected_keys: None }, permit),
+            Ok(permit) => {
+                self.queue_job(SignedRecord { request, selected_keys: None }, permit, None)
+            }
             Err(error) => Submission::from_outcome(Err(error)),
         }
     }
@@ -459,10 +439,16 @@ impl Client {
         Box::pin(self.resolve_member_names(resolve)).await
     }
 
-    fn queue_job(&self, record: SignedRecord, permit: Arc<CallPermit>) -> Submission {
+    fn queue_job(
+        &self,
+        record: SignedRecord,
+        permit: Arc<CallPermit>,
+        result_sender: Option<Box<ResultSender>>,
+    ) -> Submission {
         let (caller, submission) = Submission::open_channel();
         // If the submitter is gone, dropping the job resolves the submission to `Error::Closed`.
-        let _ = self.0.jobs.send(Job::new(record, Recipient::Caller(caller, permit)));
+        let _ =
+            self.0.jobs.send(Job::new(record, Recipient::Caller(caller, permit, result_sender)));
         submission
     }
 }

@@ -66,15 +66,23 @@ pub enum Error {
     #[error(
         "a predecessor of the record has failed; in ordered mode, submit the records of \
          `get_failed_request_ids` again in order, or pass their ids to `skip_failed_records`; \
-         if a stream update does not build on this client's preceding one, set `version_observed`"
+         if `after` names a conflicting record that you accept as it is recorded, omit `after`"
     )]
     PredecessorFailed,
+    /// The outcome is unknown: this call is refused, but the client has an earlier one with the same id, which
+    /// waits for a missing record.
+    #[error(
+        "the outcome is unknown: this call was refused, but an earlier call with its request id \
+         waits for a missing `after`, and can be recorded until it expires"
+    )]
+    EarlierCallPending,
     /// The request was not sent: it does not state which version of this stream it builds on.
     #[error(
         "the update of stream {0:?} builds on no stated version: it follows no update of that stream \
          in a batch or an ordered client, and `after` names none that makes the version. Set `after` \
          to the record that does, or set `version_observed` if a certificate or a read has shown \
-         expected_version, or if any version will do"
+         expected_version, or if any version will do. An append needs that behind this client's \
+         pending or failed update with an expected version"
     )]
     VersionSource(String),
     /// The request was not sent.

@@ -64,7 +64,7 @@ mod validator_client;
 mod verifier;
 
 pub use bulk_lookup::RequestOrigin;
-pub use client::{Client, Record, SubmissionBatch, compute_waiting_share};
+pub use client::{BatchCall, Client, Record, SubmissionBatch, compute_waiting_share};
 pub use config::{ClientConfig, Connector, ReadObserver, Replica, Signer, TcpConnector, Transport};
 pub use consortium::Consortium;
 pub use encryption::EncryptionKey;

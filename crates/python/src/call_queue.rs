@@ -1,89 +1,66 @@
-//! Passes the records of Python's calls to the client in the order of those calls, in ordered mode and
-//! for stream updates.
+//! Passes the records of Python's calls to the client in the order of those calls.
 //!
-//! A batch passes its records as the client has room, so later calls must wait here for its last one.
-//! Outside ordered mode, a call waits only if it shares a stream or an id with a call in the queue.
+//! An unordered client takes all records of a call at once. An ordered one takes each as it has room, so
+//! later calls must wait here for the last record of a batch.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::vec;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_immediate, ready};
-use kiravale_client::{Client, Error, Record, Submission, SubmissionBatch};
+use kiravale_client::{BatchCall, Client, Error, Record, Submission, SubmissionBatch};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::unconstrained;
 
+/// The calls of an ordered client that have records left to pass, by their sequence number.
 #[derive(Default)]
-pub struct CallQueue {
-    state: Mutex<QueueState>,
-    /// Maps a stream name or a request id to its key. A collision only makes a call wait.
-    key_hasher: RandomState,
-}
-
-#[derive(Default)]
-struct QueueState {
-    /// The calls that have records left to pass, by their sequence number, and the keys of their records.
-    slots: BTreeMap<u64, (Slot, Vec<u64>)>,
-    /// It has no element that is zero.
-    key_counts: HashMap<u64, usize>,
-}
+pub struct CallQueue(Mutex<BTreeMap<u64, Slot>>);
 
 enum Slot {
     /// Dropping the sender tells the call that it is the first.
     Active(Option<oneshot::Sender<()>>),
     /// The records of a cancelled or failed call. They count as failed once the slot is the first.
-    Ended(SubmissionBatch, Vec<Record>),
+    Ended(Vec<Record>),
 }
 
-/// The records of one call that the client has not received yet.
+/// The records of one call whose submissions have not started.
 pub struct QueuedRecords {
     batch: SubmissionBatch,
+    /// Those of an unordered client.
+    calls: vec::IntoIter<BatchCall>,
+    /// Those of an ordered client.
     records: vec::IntoIter<Record>,
     slot: Option<(Arc<CallQueue>, u64)>,
     earlier_calls: Option<oneshot::Receiver<()>>,
-}
-
-impl QueueState {
-    fn remove_slot(&mut self, number: u64) {
-        for key in self.slots.remove(&number).into_iter().flat_map(|it| it.1) {
-            if let Some(count) = self.key_counts.remove(&key).filter(|&it| it > 1) {
-                self.key_counts.insert(key, count - 1);
-            }
-        }
-    }
+    /// Whether one may wait for a later one, which only an `after` can cause.
+    pub has_after: bool,
 }
 
 impl QueuedRecords {
-    pub fn new(
-        client: &Client,
-        records: Vec<Record>,
-        queue: &Arc<CallQueue>,
-        is_ordered: bool,
-    ) -> Self {
-        let has_updates = records.iter().any(|record| !record.streams.is_empty());
-        let (batch, records) = (client.start_batch(), records.into_iter());
-        let mut queued = Self { batch, records, slot: None, earlier_calls: None };
-        if is_ordered || has_updates {
-            let (records, hasher) = (queued.records.as_slice(), &queue.key_hasher);
-            let names =
-                records.iter().flat_map(|it| &it.streams).map(|it| hasher.hash_one(&it.name));
-            let ids = records.iter().map(|it| hasher.hash_one(it.request_id));
-            let keys = if is_ordered { Vec::new() } else { names.chain(ids).collect() };
-            let after_keys = records.iter().filter_map(|it| it.after).map(|it| hasher.hash_one(it));
-            let QueueState { slots, key_counts } = &mut *queue.state.lock();
-            let must_wait = is_ordered
-                || keys.iter().copied().chain(after_keys).any(|it| key_counts.contains_key(&it));
-            let last_number = slots.last_key_value().map(|(&number, _)| number);
-            let (sender, receiver) =
-                last_number.filter(|_| must_wait).map(|_| oneshot::channel()).unzip();
-            let number = last_number.map_or(0, |number| number + 1);
-            keys.iter().for_each(|&key| *key_counts.entry(key).or_default() += 1);
-            slots.insert(number, (Slot::Active(sender), keys));
-            (queued.slot, queued.earlier_calls) = (Some((queue.clone(), number)), receiver);
-        }
+    /// `queue` is present in ordered mode.
+    pub fn new(client: &Client, records: Vec<Record>, queue: Option<&Arc<CallQueue>>) -> Self {
+        let mut queued = Self {
+            batch: client.start_batch(),
+            calls: Default::default(),
+            records: Default::default(),
+            slot: None,
+            earlier_calls: None,
+            has_after: queue.is_none() && records.iter().any(|it| it.after.is_some()),
+        };
+        let Some(queue) = queue else {
+            let calls = records.into_iter().map(|it| queued.batch.add_record(it));
+            queued.calls = Vec::from_iter(calls).into_iter();
+            return queued;
+        };
+        let slots = &mut *queue.0.lock();
+        let last_number = slots.last_key_value().map(|(&number, _)| number);
+        let (sender, receiver) = last_number.map(|_| oneshot::channel()).unzip();
+        let number = last_number.map_or(0, |number| number + 1);
+        slots.insert(number, Slot::Active(sender));
+        (queued.slot, queued.earlier_calls) = (Some((queue.clone(), number)), receiver);
+        queued.records = records.into_iter();
         queued
     }
 
@@ -92,19 +69,20 @@ impl QueuedRecords {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.len() == 0
+        self.calls.len() + self.records.len() == 0
     }
 
-    /// Passes the next record to the client, and returns the rest of [`SubmissionBatch::start_submission`].
+    /// Starts the submission of the next record, and returns the rest of [`BatchCall::start_submission`].
     pub async fn start_next_record(
         &mut self,
     ) -> Option<BoxFuture<'static, Result<Submission, Error>>> {
         if let Some(earlier_calls) = self.earlier_calls.take() {
             let _ = earlier_calls.await;
         }
-        let (batch, record) = (self.batch.clone(), self.records.next()?);
-        let mut call = unconstrained(async move { batch.start_submission(record).await }).boxed();
-        // The first poll fixes the record's index in the order.
+        let call =
+            self.calls.next().or_else(|| Some(self.batch.add_record(self.records.next()?)))?;
+        let mut call = unconstrained(call.start_submission()).boxed();
+        // In ordered mode, the first poll fixes the record's index in the order.
         let result = poll_immediate(&mut call).await;
         if self.is_empty() {
             self.leave_queue();
@@ -119,20 +97,14 @@ impl QueuedRecords {
     /// The remaining records count as failed.
     fn leave_queue(&mut self) {
         let Some((queue, number)) = self.slot.take() else { return };
-        let state = &mut *queue.state.lock();
-        if self.is_empty() {
-            state.remove_slot(number);
-        } else if let Some((slot, _)) = state.slots.get_mut(&number) {
-            *slot = Slot::Ended(self.batch.clone(), self.records.by_ref().collect());
-        }
-        while let Some((&number, (slot, _))) = state.slots.iter_mut().next() {
-            match slot {
+        let slots = &mut *queue.0.lock();
+        slots.insert(number, Slot::Ended(self.records.by_ref().collect()));
+        while let Some(mut first) = slots.first_entry() {
+            match first.get_mut() {
                 Slot::Active(sender) => return *sender = None,
-                Slot::Ended(batch, records) => {
-                    records.drain(..).for_each(|it| batch.fail_record(it))
-                }
+                Slot::Ended(records) => records.drain(..).for_each(|it| self.batch.fail_record(it)),
             }
-            state.remove_slot(number);
+            first.remove();
         }
     }
 }

@@ -42,8 +42,8 @@ pub struct Client {
 struct OpenClient {
     client: sdk::Client,
     runtime: Runtime,
-    call_queue: Arc<CallQueue>,
-    is_ordered: bool,
+    /// Present in ordered mode.
+    call_queue: Option<Arc<CallQueue>>,
     callback_sender: EventSender,
 }
 
@@ -82,7 +82,7 @@ impl Client {
         let signer = settings.build_signer(callback_sender.clone())?;
         let evidence = Arc::<EvidenceQueue>::default();
         let config = settings.build_config(evidence.clone());
-        let (call_queue, is_ordered) = (Arc::default(), config.is_ordered);
+        let call_queue = config.is_ordered.then(Arc::default);
         let runtime = Runtime::start_thread()?;
         let client = {
             let _context = runtime.enter_context();
@@ -92,13 +92,7 @@ impl Client {
             owner: OwnerProcess::get_current(),
             consortium,
             evidence,
-            state: Mutex::new(Some(OpenClient {
-                client,
-                runtime,
-                call_queue,
-                is_ordered,
-                callback_sender,
-            })),
+            state: Mutex::new(Some(OpenClient { client, runtime, call_queue, callback_sender })),
         })
     }
 
@@ -356,7 +350,7 @@ impl Client {
 impl OpenClient {
     fn queue_records(&self, records: Vec<RecordArgument>) -> QueuedRecords {
         let records = records.into_iter().map(|record| record.0).collect();
-        QueuedRecords::new(&self.client, records, &self.call_queue, self.is_ordered)
+        QueuedRecords::new(&self.client, records, self.call_queue.as_ref())
     }
 }
 

@@ -74,7 +74,7 @@ class ExpiredError(KiravaleError):
 
 
 class PredecessorFailedError(KiravaleError):
-    """An earlier record of an ordered client, or an earlier update of the stream, failed."""
+    """An earlier record of an ordered client or of a batch, or the one in `after`, failed."""
 
 
 class ClosedError(KiravaleError):

@@ -18,7 +18,7 @@ pub(crate) struct CallPermit {
     _permit: OwnedSemaphorePermit,
     _waiting_permit: Option<OwnedSemaphorePermit>,
     /// Present if no task outlasts the request.
-    pub(super) wait_guard: Option<WaitGuard>,
+    _wait_guard: Option<WaitGuard>,
 }
 
 /// Returns how much of the limit `total` the records that wait for a predecessor may take.
@@ -35,14 +35,6 @@ impl Capacity {
         }
     }
 
-    /// Returns the permit of a record without a predecessor, which keeps `wait_guard`.
-    pub async fn admit_independent_record(&self, wait_guard: WaitGuard) -> CallPermit {
-        CallPermit {
-            wait_guard: Some(wait_guard),
-            ..CallPermit::new(acquire_one(self.permits.clone()).await, None)
-        }
-    }
-
     /// Permits are granted in the order of the first polls.
     pub fn acquire_permit(&self) -> impl Future<Output = Arc<CallPermit>> + use<> {
         let permits = self.permits.clone();
@@ -51,7 +43,13 @@ impl Capacity {
 
     pub fn try_acquire_permit(&self, wait_guard: WaitGuard) -> Option<Arc<CallPermit>> {
         let permit = CallPermit::new(self.permits.clone().try_acquire_owned().ok()?, None);
-        Some(CallPermit { wait_guard: Some(wait_guard), ..permit }.into())
+        Some(CallPermit { _wait_guard: Some(wait_guard), ..permit }.into())
+    }
+
+    /// Like [`Capacity::admit_record`], for a record without streams, whose call lasts as long as its permit.
+    pub async fn admit_plain_record(&self, mut admission: Admission) -> Arc<CallPermit> {
+        let permit = self.admit_record(&mut admission).await;
+        CallPermit { _wait_guard: Some(admission.into_wait_guard()), ..permit }.into()
     }
 
     /// A record with a predecessor needs a part of the waiting share, until it would wait for none.
@@ -70,7 +68,7 @@ impl Capacity {
 
 impl CallPermit {
     fn new(permit: OwnedSemaphorePermit, waiting_permit: Option<OwnedSemaphorePermit>) -> Self {
-        Self { _permit: permit, _waiting_permit: waiting_permit, wait_guard: None }
+        Self { _permit: permit, _waiting_permit: waiting_permit, _wait_guard: None }
     }
 }
 

@@ -25,7 +25,7 @@ impl Client {
         let permit = self.0.capacity.admit_record(&mut admission).await;
         let signed = self.sign_record(record.clone(), Dependency::default()).await?;
         match Box::pin(admission.await_admission()).await {
-            Ok(()) => self.queue_job(signed, permit.into()).await,
+            Ok(()) => self.queue_job(signed, permit.into(), None).await,
             Err(error) => look_up_outcome(&self.0.chains, &record, error).await,
         }
     }

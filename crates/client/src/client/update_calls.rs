@@ -3,26 +3,15 @@
 use std::sync::{Arc, Weak};
 
 use futures::FutureExt;
-use parking_lot::Mutex;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::task::coop::consume_budget;
 use tokio::task::unconstrained;
 
 use super::capacity::Capacity;
 use super::{CallPermit, Client, Record, Shared};
-use crate::ordering::{Admission, BatchOrder, Chains, Progress, Refusal, ResultSender, Route};
+use crate::ordering::{Admission, Chains, Progress, Refusal, ResultSender, Route};
 use crate::outcome::Outcome;
 use crate::{Error, Submission};
-
-/// Records in which each stream update builds on the preceding update of its stream. If that one is not
-/// recorded with the content that it has here, the later one fails with [`Error::PredecessorFailed`].
-///
-/// Clones are the same batch. It keeps up to 1 kB for each of its streams.
-#[derive(Clone)]
-pub struct SubmissionBatch {
-    client: Client,
-    order: Arc<Mutex<BatchOrder>>,
-}
 
 struct UpdateTask {
     client: Weak<Shared>,
@@ -31,6 +20,8 @@ struct UpdateTask {
     admission: Admission,
     result_sender: ResultSender,
     permit: Option<Arc<CallPermit>>,
+    /// Those of its batch.
+    signing_permits: Arc<Semaphore>,
 }
 
 /// One request of an update.
@@ -47,50 +38,29 @@ enum AdmissionState {
     Open,
 }
 
-impl SubmissionBatch {
-    /// Like [`Client::start_submission`]. The first poll fixes the index of `record` in the batch.
-    pub async fn start_submission(&self, record: Record) -> Result<Submission, Error> {
-        self.client.queue_record(record, Some(&self.order)).await
-    }
-
-    /// Makes `record` the next one of the batch, as if its call had been cancelled before it was signed. No
-    /// later record then passes one that the caller has given up.
-    pub fn fail_record(&self, record: Record) {
-        let chains = &self.client.0.chains;
-        if self.client.get_identity().config.is_ordered {
-            // A record without a trade id stands for one that could not be built.
-            chains
-                .fail_record(record.request_id, Some(record).filter(|it| !it.trade_id.is_empty()));
-        } else if !record.streams.is_empty() {
-            drop(chains.add_update(Arc::new(record), &mut self.order.lock()));
-        }
-    }
-}
-
 impl Client {
-    /// Returns an empty batch.
-    pub fn start_batch(&self) -> SubmissionBatch {
-        SubmissionBatch { client: self.clone(), order: Arc::default() }
-    }
-
     pub(super) async fn queue_update(
         &self,
-        record: Record,
-        batch: Option<&Mutex<BatchOrder>>,
+        admission: Admission,
+        result_sender: ResultSender,
+        signing_permits: Arc<Semaphore>,
     ) -> Result<Submission, Error> {
         let Shared { capacity, chains, lifetime, .. } = &*self.0;
         let ((caller, submission), (start_sender, start)) =
             (Submission::open_channel(), oneshot::channel());
-        let record = Arc::new(record);
+        let record = admission.record.clone();
         {
             let _context = chains.runtime.enter();
-            let (admission, result_sender) = match batch {
-                Some(batch) => chains.add_update(record.clone(), &mut batch.lock()),
-                None => chains.add_update(record.clone(), &mut BatchOrder::default()),
-            }?;
             let (client, chains) = (Arc::downgrade(&self.0), chains.clone());
-            let task =
-                UpdateTask { client, chains, record, admission, result_sender, permit: None };
+            let task = UpdateTask {
+                client,
+                chains,
+                record,
+                admission,
+                result_sender,
+                permit: None,
+                signing_permits,
+            };
             let mut task =
                 task.run(capacity.clone(), start_sender, caller, lifetime.subscribe()).boxed();
             // An update that need not wait joins its chain in the order of the calls.
@@ -162,7 +132,9 @@ impl UpdateTask {
                 Err(error @ (Error::PredecessorFailed | Error::VersionSource(_) | Error::Expired)),
                 state,
             ) if self.admission.is_retry => {
-                self.admission.await_earlier_calls().await;
+                // The predecessor of an earlier call may need it.
+                self.permit = None;
+                let error = self.admission.await_earlier_calls().await.err().unwrap_or(error);
                 let outcome = look_up_outcome(&self.chains, &self.record, error.clone()).await;
                 match state {
                     AdmissionState::Refused(_) => (outcome, state),
@@ -238,6 +210,7 @@ impl UpdateTask {
             return Ok(None);
         };
         if let Some((dependency, permit)) = entry.get_dependency().zip(self.permit.clone()) {
+            let _signing_permit = self.signing_permits.acquire().await;
             match client
                 .sign_record(Record { after: None, ..Record::clone(&self.record) }, dependency)
                 .await

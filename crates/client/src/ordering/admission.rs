@@ -1,13 +1,14 @@
 //! When the update of an unordered client may be sent (`docs/streams.md`, "Pipelining").
 //!
-//! 1. An update is recorded only behind its predecessors: the record that `after` names, and the preceding
-//!    update of each stream in its batch. Where neither updates a stream of which it expects no version, the
-//!    client's preceding update of that stream is one too, unless it has `version_observed`.
-//! 2. Without `version_observed` or such an update in its batch, the record in `after` has made each expected
+//! 1. An update is recorded only behind the predecessors that its caller states: the record that `after`
+//!    names, and the preceding update of each stream in its batch. It waits for no other call.
+//! 2. A predecessor needs the content of its call: for `after`, the client's last earlier call with that id.
+//! 3. Without `version_observed` or such an update in its batch, the record in `after` has made each expected
 //!    version above 0. The validators check that the stream still has it, so no other record lies between.
+//! 4. An append that states nothing can be refused: see `conditional_updates`.
 //!
-//! Only an `after` can name a later call. So an update that precedes another only by the order of their
-//! calls is no predecessor if it waits for that one, and no calls wait in a cycle.
+//! Only an `after` can name a later call. An earlier update of the batch is no predecessor if it waits for
+//! this one through an `after`.
 //!
 //! A link to one pending predecessor lets the update be sent earlier, and changes no outcome.
 
@@ -22,7 +23,6 @@ use kiravale_types::{CommitCertificate, RequestId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::batch_order::BatchPredecessors;
-use super::stream_order::{CompletedUpdate, OrderedUpdate};
 use super::updates::{NamedCall, Progress, UpdateCall, UpdateResult, Versions};
 use super::wait_graph::WaitGuard;
 use super::{ChainKey, Chains};
@@ -31,19 +31,20 @@ use crate::{Error, Record};
 
 /// The first delay between two look-ups, or searches for a cycle. It doubles up to [`RETRY_DELAY`].
 const MIN_POLL_DELAY: Duration = Duration::from_millis(20);
-/// How long an update awaits its client's preceding one while that waits for a missing record.
-/// Another client may have made that record wait for this update.
-const MISSING_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// What one update builds on.
+/// What one record builds on.
 pub(crate) struct Admission {
     pub(super) chains: Arc<Chains>,
-    pub(super) record: Arc<Record>,
+    pub record: Arc<Record>,
     /// `None` if no other call of its client affects it.
     pub(super) number: Option<u64>,
+    /// The number of the first call of its batch.
+    pub(super) batch_number: u64,
     /// One for each of its streams.
     pub(super) batch_predecessors: Vec<BatchPredecessors>,
     pub(super) named_call: Option<NamedCall>,
+    /// The index of a stream on which rule 4 refuses it.
+    pub(super) refused_stream: Option<usize>,
     /// Whether an earlier call with its id was pending at its start.
     pub is_retry: bool,
     /// Whether it may get [`Refusal::Expected`].
@@ -52,7 +53,7 @@ pub(crate) struct Admission {
     start_time: Instant,
     /// The versions that the record in `after` has made, once it is known to be recorded.
     source_versions: Option<Versions>,
-    /// The calls that precede it and wait for it, by number.
+    /// The earlier calls of its batch that wait for it, by number.
     successor_numbers: HashSet<u64>,
 }
 
@@ -71,8 +72,8 @@ pub(crate) enum Refusal {
     Expected,
     /// A predecessor does not have the content of its call. If the update is recorded, it builds on other content.
     Diverged,
-    /// The preceding update in [`super::stream_order::StreamOrder`] has failed.
-    Blocked,
+    /// It appends to this stream, and states nothing. If it is recorded, it has no predecessor there.
+    UnstatedAppend(String),
     /// The ledger holds its id.
     Duplicate,
     Failed(Error),
@@ -89,7 +90,9 @@ impl Admission {
             chains,
             record,
             number: None,
+            batch_number: 0,
             named_call: None,
+            refused_stream: None,
             needs_lookup: false,
             start_time: Instant::now(),
             source_versions: None,
@@ -104,27 +107,48 @@ impl Admission {
 
     /// Returns whether the record may have to wait for another.
     pub fn has_predecessor(&self) -> bool {
-        let has_predecessor = |(update, it): (&StreamUpdate, &BatchPredecessors)| {
-            it.base.is_some() || it.competitor.is_some() || self.find_previous(update).is_some()
-        };
         self.record.after.is_some()
-            || self.record.streams.iter().zip(&self.batch_predecessors).any(has_predecessor)
+            || self.batch_predecessors.iter().any(|it| it.base.is_some() || it.competitor.is_some())
     }
 
     /// Waits until the record would wait for no other, neither here nor at the validators.
     pub async fn await_predecessors(&mut self) {
-        if self.find_route(false).await.is_ok_and(|route| route.awaits_after) {
-            _ = self.await_source().await;
+        let awaits_after = match self.record.streams.is_empty() {
+            // Such a record is sent whatever the result of that call is.
+            true => match self.named_call.take() {
+                Some(NamedCall::Pending(call)) => {
+                    !matches!(call.result.clone().await, UpdateResult::Recorded(_))
+                }
+                _ => true,
+            },
+            false => self.find_route(false).await.is_ok_and(|route| route.awaits_after),
+        };
+        // The request is not signed yet, so it would wait at the validators for another lifetime.
+        if awaits_after && let Err(Refusal::Failed(Error::Expired)) = self.await_source().await {
+            pending().await
         }
     }
 
-    /// Waits until no earlier call with its id is pending. Such a call can still record that id.
-    pub async fn await_earlier_calls(&self) {
+    /// Waits until no earlier call with its id is pending, because such a call can still record that id.
+    /// It fails with [`Error::EarlierCallPending`] once one waits for a missing record.
+    pub async fn await_earlier_calls(&self) -> Result<(), Error> {
         let mut delay = MIN_POLL_DELAY;
         while self.wait_guard.has_earlier_call() {
+            for target in self.wait_guard.list_earlier_targets() {
+                let end = self.wait_guard.find_path_end(target);
+                let is_missing = match end.filter(|&it| it != self.record.request_id) {
+                    Some(end) if self.chains.wait_graph.contains_call(end) => false,
+                    Some(end) => self.chains.find_entry(end).await?.is_none(),
+                    None => true,
+                };
+                if is_missing && self.wait_guard.has_earlier_call() {
+                    return Err(Error::EarlierCallPending);
+                }
+            }
             sleep(delay).await;
             delay = RETRY_DELAY.min(2 * delay);
         }
+        Ok(())
     }
 
     /// Waits until the record may be sent with its own `after`. Otherwise it returns its error if the
@@ -141,29 +165,30 @@ impl Admission {
         for (update, predecessors) in record.streams.iter().zip(self.batch_predecessors.clone()) {
             let may_link = may_link && (record.after.is_none() || source_versions.is_some());
             let has_base = self.await_batch(update, predecessors, may_link, &mut route).await?;
-            unstated_updates.extend((!has_base && !record.version_observed).then_some(update));
+            if update.expected_version > Some(0) && !has_base && !record.version_observed {
+                unstated_updates.push(update);
+            }
         }
         for update in unstated_updates {
-            if update
-                .expected_version
-                .map_or_else(|| self.find_previous(update).is_none(), |it| it == 0)
-            {
-                continue;
-            }
             if record.after.is_some() && source_versions.is_none() {
                 source_versions = Some(self.await_source().await?);
             }
             let source_version =
                 source_versions.as_ref().and_then(|it| it.get_version(&update.name));
-            if source_version.is_some() && update.expected_version <= source_version {
-                continue;
+            if update.expected_version > source_version {
+                return match route.link {
+                    // The result of the linked call may show the version.
+                    Some(_) => Box::pin(self.find_route(false)).await,
+                    None => Err(Refusal::Failed(Error::VersionSource(update.name.clone()))),
+                };
             }
-            match (update.expected_version, &route.link) {
-                (None, _) => self.await_stream_order(update, may_link, &mut route).await?,
-                // The result of the linked call may show the version.
-                (Some(_), Some(_)) => return Box::pin(self.find_route(false)).await,
-                (Some(_), None) => return Err(Refusal::new_unstated(update)),
-            }
+        }
+        if let Some(index) = self.refused_stream {
+            return match route.link {
+                // If it is recorded, the result of the linked call shows on which content.
+                Some(_) => Box::pin(self.find_route(false)).await,
+                None => Err(Refusal::UnstatedAppend(record.streams[index].name.clone())),
+            };
         }
         route.awaits_after = record.after.is_some() && source_versions.is_none();
         Ok(route)
@@ -213,15 +238,13 @@ impl Admission {
         may_link: bool,
         route: &mut Route,
     ) -> Result<bool, Refusal> {
-        let mut competitor = competitor.zip(self.number);
-        while let Some((last_call, end_number)) = &mut competitor
-            && let Some(call) = self.find_competitor(update, last_call, *end_number)
-        {
-            self.await_earlier_call(&call, None, false, route).await?;
-            *end_number = call.number;
+        let mut end_number = competitor.and(self.number).unwrap_or(0);
+        while let Some(call) = self.find_competitor(update, end_number) {
+            self.await_earlier_call(&call, false, route).await?;
+            end_number = call.number;
         }
         let Some(base) = base else { return Ok(false) };
-        match self.await_earlier_call(&base, None, may_link, route).await? {
+        match self.await_earlier_call(&base, may_link, route).await? {
             None => Ok(!self.successor_numbers.contains(&base.number)),
             Some(UpdateResult::Recorded(_)) => Ok(true),
             Some(UpdateResult::Undecided(_)) => Err(Refusal::Failed(Error::PredecessorFailed)),
@@ -229,139 +252,41 @@ impl Admission {
         }
     }
 
-    /// Returns the last pending call before `end_number` that `update` must not overtake in the batch of `competitor`.
-    fn find_competitor(
-        &self,
-        update: &StreamUpdate,
-        competitor: &UpdateCall,
-        end_number: u64,
-    ) -> Option<Arc<UpdateCall>> {
-        let next_version = update.expected_version.map(|it| it.saturating_add(1));
-        let is_ignored = |earlier: &OrderedUpdate| {
-            let OrderedUpdate::Pending(call) = earlier else { return true };
-            call.batch_number != competitor.batch_number
-                || self.successor_numbers.contains(&call.number)
-                // An update of a later version with an `after` may follow this one through another client.
-                || call.after.is_some() && call.versions.get_version(&update.name) > next_version
-        };
-        let order = &self.chains.state.lock().updates.stream_order;
-        match order.find_previous(&update.name, end_number, is_ignored)? {
-            OrderedUpdate::Pending(call) => Some(call),
-            OrderedUpdate::Completed(_) => None,
-        }
+    fn find_competitor(&self, update: &StreamUpdate, end_number: u64) -> Option<Arc<UpdateCall>> {
+        let updates = &self.chains.state.lock().updates;
+        updates.batch_calls.find_competitor(self.batch_number, update, end_number)
     }
 
-    async fn await_stream_order(
-        &mut self,
-        update: &StreamUpdate,
-        may_link: bool,
-        route: &mut Route,
-    ) -> Result<(), Refusal> {
-        loop {
-            match self.find_previous(update) {
-                Some(OrderedUpdate::Pending(call)) => {
-                    let may_link = may_link && !call.is_repeated;
-                    let result =
-                        self.await_earlier_call(&call, Some(update), may_link, route).await?;
-                    if result.is_none() && !self.successor_numbers.contains(&call.number) {
-                        return Ok(());
-                    }
-                }
-                Some(OrderedUpdate::Completed(_)) => return Err(Refusal::Blocked),
-                None => return Ok(()),
-            }
-        }
-    }
-
-    /// Returns the client's preceding update of the stream, if `update` may depend on it and it may hold it back.
-    fn find_previous(&self, update: &StreamUpdate) -> Option<OrderedUpdate> {
-        let is_unstated = update.expected_version.is_none() && !self.record.version_observed;
-        let number = self.number.filter(|_| is_unstated)?;
-        let index = &self.chains.state.lock().updates;
-        let is_ignored = |earlier: &OrderedUpdate| match earlier {
-            OrderedUpdate::Pending(call) => self.successor_numbers.contains(&call.number),
-            OrderedUpdate::Completed(completed) => completed
-                .get_failed_id()
-                .is_some_and(|id| id == self.record.request_id || index.is_recorded(id)),
-        };
-        match index.stream_order.find_previous(&update.name, number, is_ignored)? {
-            OrderedUpdate::Completed(CompletedUpdate::Recorded) => None,
-            previous => Some(previous),
-        }
-    }
-
-    /// Like [`Admission::await_call`], for a call that precedes this one only by their order. If it waits for
-    /// this one, it joins `successor_numbers`, and has no result.
-    ///
-    /// `unstated_update` is present if they share no batch, so that nothing states which comes first.
+    /// Like [`Admission::await_call`], for an earlier call of its batch. If that waits for this one, it joins
+    /// `successor_numbers`, and has no result.
     async fn await_earlier_call(
         &mut self,
         call: &UpdateCall,
-        unstated_update: Option<&StreamUpdate>,
         may_link: bool,
         route: &mut Route,
     ) -> Result<Option<UpdateResult>, Refusal> {
         if self.successor_numbers.contains(&call.number) {
             return Ok(None);
         }
-        if let Some(result) = self.await_call(call, may_link, route).now_or_never() {
-            return result;
-        }
         let edge = self.wait_guard.set_edge(call.request_id);
         tokio::select! {
             biased;
             result = self.await_call(call, may_link, route) => return result,
-            result = self.await_cycle(call, unstated_update) => result?,
+            () = self.await_cycle(call) => drop(edge),
         }
-        drop(edge);
         self.successor_numbers.insert(call.number);
         Ok(None)
     }
 
     /// Returns once `call` waits for this one.
-    async fn await_cycle(
-        &self,
-        call: &UpdateCall,
-        unstated_update: Option<&StreamUpdate>,
-    ) -> Result<(), Refusal> {
-        // Each cycle has an `after` or a repeated id, so the other calls on it need not search.
-        let searches_call = self.is_retry || unstated_update.is_some() && call.has_base;
-        let starts =
-            Vec::from_iter(call.after.into_iter().chain(searches_call.then_some(call.request_id)));
-        if starts.is_empty() {
-            return pending().await;
-        }
-        let (mut delay, mut first_absence) = (MIN_POLL_DELAY, None);
-        loop {
-            let ends =
-                Vec::from_iter(starts.iter().filter_map(|&it| self.wait_guard.find_path_end(it)));
-            if ends.contains(&self.record.request_id) {
-                return Ok(());
-            }
-            if let Some(update) = unstated_update.filter(|_| delay == RETRY_DELAY) {
-                if !self.has_missing_record(ends).await? {
-                    first_absence = None;
-                } else if first_absence.get_or_insert_with(Instant::now).elapsed()
-                    >= MISSING_RECORD_TIMEOUT
-                {
-                    return Err(Refusal::new_unstated(update));
-                }
-            }
+    async fn await_cycle(&self, call: &UpdateCall) {
+        // Each cycle has an `after`, so the other calls on it need not search.
+        let Some(after) = call.after else { return pending().await };
+        let mut delay = MIN_POLL_DELAY;
+        while self.wait_guard.find_path_end(after) != Some(self.record.request_id) {
             sleep(delay).await;
             delay = RETRY_DELAY.min(2 * delay);
         }
-    }
-
-    /// Returns whether one of `request_ids` is neither in the ledger nor a pending call of the client.
-    async fn has_missing_record(&self, request_ids: Vec<RequestId>) -> Result<bool, Refusal> {
-        for request_id in request_ids {
-            if !self.chains.wait_graph.contains_call(request_id)
-                && self.find_entry(request_id).await?.is_none()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Returns the result of `call`, or `None` if the link of `route` implies that it is recorded.
@@ -408,7 +333,9 @@ impl Admission {
     async fn await_source(&mut self) -> Result<Versions, Refusal> {
         let (identity, after) = (&self.chains.reader.pool.identity, self.get_after());
         let mut signal = self.wait_guard.subscribe_to_after().expect("the record has an `after`");
-        let mut delay = MIN_POLL_DELAY;
+        let waiter = self.chains.version_waiters.add_waiter(&self.record.streams);
+        // `is_next` holds once the update before it in its stream has stopped waiting.
+        let (mut delay, mut is_next) = (MIN_POLL_DELAY, false);
         let source = loop {
             let is_expired = self.start_time.elapsed() > identity.config.request_lifetime;
             let (source, own_entry) =
@@ -418,12 +345,16 @@ impl Admission {
                     break source;
                 }
                 (None, None) if is_expired => return Err(Refusal::Failed(Error::Expired)),
-                (None, None) => _ = timeout(delay, signal.changed()).await,
+                (None, None) => tokio::select! {
+                    _ = timeout(delay, signal.changed()) => {}
+                    () = waiter.await_previous() => (delay, is_next) = (MIN_POLL_DELAY, true),
+                },
                 (Some(_), None) => return Err(Refusal::Failed(Error::PredecessorFailed)),
                 (_, Some(_)) => return Err(Refusal::Duplicate),
             }
-            delay = RETRY_DELAY.min(2 * delay);
+            delay = RETRY_DELAY.min(delay + if is_next { delay / 4 } else { delay });
         };
+        drop(waiter);
         if self.named_call.is_some() {
             self.check_content(after).await?;
         }
@@ -479,13 +410,10 @@ impl Admission {
 }
 
 impl Refusal {
-    fn new_unstated(update: &StreamUpdate) -> Self {
-        Self::Failed(Error::VersionSource(update.name.clone()))
-    }
-
     pub fn to_error(&self) -> Error {
         match self {
             Self::Failed(error) => error.clone(),
+            Self::UnstatedAppend(name) => Error::VersionSource(name.clone()),
             _ => Error::PredecessorFailed,
         }
     }

@@ -1,6 +1,6 @@
 //! The order of the updates in a batch or a file.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -33,6 +33,51 @@ pub(super) struct BatchPredecessors {
     pub competitor: Option<Arc<UpdateCall>>,
     /// The one that it builds on: the last one, or else the base of `competitor`.
     pub base: Option<Arc<UpdateCall>>,
+}
+
+/// The pending updates of all batches of a client.
+#[derive(Default)]
+pub(super) struct BatchCalls(BTreeMap<BatchCallKey, Arc<UpdateCall>>);
+
+/// The number of the batch, the stream's name, the version that the call makes if it has an `after` and
+/// else 0, and the number of the call.
+type BatchCallKey = (u64, String, u64, u64);
+
+impl BatchCalls {
+    pub fn get_entry_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn insert_call(&mut self, batch_number: u64, call: &Arc<UpdateCall>) {
+        self.0.extend(iter_keys(batch_number, call).map(|key| (key, call.clone())));
+    }
+
+    pub fn remove_call(&mut self, batch_number: u64, call: &UpdateCall) {
+        iter_keys(batch_number, call).for_each(|key| _ = self.0.remove(&key));
+    }
+
+    /// Returns the last call of the batch before `end_number` that `update` must not overtake. It omits the
+    /// calls with an `after` and another expected version: one of a later version may follow `update`
+    /// through another client, and the base of `update` is recorded only after an earlier version.
+    pub fn find_competitor(
+        &self,
+        batch_number: u64,
+        update: &StreamUpdate,
+        end_number: u64,
+    ) -> Option<Arc<UpdateCall>> {
+        let find_last = |version| {
+            let build_key = |number| (batch_number, update.name.clone(), version, number);
+            Some(self.0.range(build_key(0)..build_key(end_number)).next_back()?.1)
+        };
+        let versions = [0, update.expected_version?.saturating_add(1)];
+        versions.into_iter().filter_map(find_last).max_by_key(|it| it.number).cloned()
+    }
+}
+
+fn iter_keys(batch_number: u64, call: &UpdateCall) -> impl Iterator<Item = BatchCallKey> {
+    (call.versions.0.iter()).map(move |(name, version)| {
+        (batch_number, name.clone(), call.after.map_or(0, |_| *version), call.number)
+    })
 }
 
 impl BatchOrder {

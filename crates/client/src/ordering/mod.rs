@@ -7,13 +7,14 @@
 mod admission;
 mod batch_order;
 mod chain;
+mod conditional_updates;
 mod failed_records;
 mod ordered_streams;
 mod prerequisites;
 mod recent_map;
 mod refused_updates;
-mod stream_order;
 mod updates;
+mod version_waiters;
 mod wait_graph;
 
 use std::collections::{HashMap, HashSet};
@@ -35,6 +36,7 @@ pub(crate) use self::prerequisites::{Prerequisites, RowPredecessors};
 use self::refused_updates::{RefusedUpdate, RefusedUpdates};
 pub(crate) use self::updates::{Progress, ResultSender};
 use self::updates::{UpdateIndex, UpdateResult};
+use self::version_waiters::VersionWaiters;
 use self::wait_graph::WaitGraph;
 pub(crate) use self::wait_graph::WaitGuard;
 use crate::client::CallPermit;
@@ -87,6 +89,7 @@ pub(crate) struct Chains {
     reader: Arc<Reader>,
     pub runtime: Handle,
     pub wait_graph: Arc<WaitGraph>,
+    version_waiters: VersionWaiters,
     signing_permits: Semaphore,
     state: Mutex<State>,
 }
@@ -139,6 +142,7 @@ impl Chains {
             reader,
             runtime: Handle::current(),
             wait_graph: Arc::default(),
+            version_waiters: VersionWaiters::default(),
             signing_permits,
             state: Mutex::default(),
         })
@@ -173,13 +177,8 @@ impl Chains {
         }
         let key = ChainKey::Trade(record.trade_id.as_str().into());
         if !record.streams.is_empty() {
-            let sender = state.updates.insert_call(
-                state.last_number,
-                record.clone().into(),
-                false,
-                None,
-                self,
-            );
+            let sender =
+                state.updates.insert_call(state.last_number, record.clone().into(), None, self);
             let rows = RowPredecessors::find_rows(&state.rows, record);
             prerequisites.set_rows(&rows, state.chains.get(&key));
             state.rows.prune_streams();
@@ -190,9 +189,9 @@ impl Chains {
         AddedCall { entry, validity: record.check_after(), update }
     }
 
-    /// Registers the call of an update of an unordered client, as the next one of `batch`. It fails if
+    /// Registers the call of an unordered client, as the next one of `batch`. It fails if
     /// the record's `after` is invalid, or it states no source of an expected version.
-    pub fn add_update(
+    pub fn add_unordered_call(
         self: &Arc<Self>,
         record: Arc<Record>,
         batch: &mut BatchOrder,
@@ -206,25 +205,25 @@ impl Chains {
             *last_number += 1;
             admission.number = Some(*last_number);
             admission.named_call = record.after.and_then(|it| updates.find_call(it, *last_number));
-            let has_base = bases().next().is_some();
-            updates.insert_call(
-                *last_number,
-                record.clone(),
-                has_base,
-                Some(*batch.number.get_or_insert(*last_number)),
-                self,
-            )
+            if record.after.is_none() && !record.version_observed {
+                let mut streams = record.streams.iter().zip(&admission.batch_predecessors);
+                admission.refused_stream = streams.position(|(update, predecessors)| {
+                    update.expected_version.is_none()
+                        && predecessors.base.is_none()
+                        && updates.conditional_updates.refuses_append(&update.name)
+                });
+            }
+            admission.batch_number = *batch.number.get_or_insert(*last_number);
+            updates.insert_call(*last_number, record.clone(), Some(admission.batch_number), self)
         };
         sender.predecessor_ids = bases().map(|it| it.request_id).chain(record.after).collect();
         let has_base = |update: &_| batch.find_predecessors(update).base.is_some();
-        let (after_check, source_check) =
-            (record.check_after(), record.check_version_source(has_base));
+        let validity = record.check_after().and(record.check_version_source(has_base));
         batch.insert_call(&record.streams, &sender.call);
-        if after_check.is_err() || source_check.is_err() {
-            // The refusal of a version tells the caller that no order of calls applies to this record.
-            sender.publish_result(UpdateResult::Invalid, after_check.is_ok());
+        if validity.is_err() {
+            sender.publish_result(UpdateResult::Invalid);
         }
-        after_check.and(source_check).map(|()| (admission, sender))
+        validity.map(|()| (admission, sender))
     }
 
     /// Makes the update of `sender` an entry of the chain that `route` names, or else of a new one. It returns

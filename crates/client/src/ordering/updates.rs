@@ -1,4 +1,4 @@
-//! The calls of stream updates, and what their results mean for the updates that build on them.
+//! The calls that a stream update can build on, and what their results mean for it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,8 +11,9 @@ use kiravale_types::stream::{StreamKey, StreamOutcome, StreamUpdate};
 use kiravale_types::{CommitCertificate, Committee, Digest, Request, RequestId};
 use tokio::sync::watch;
 
+use super::batch_order::BatchCalls;
+use super::conditional_updates::{ConditionalCall, ConditionalUpdates};
 use super::recent_map::RecentMap;
-use super::stream_order::{CompletedUpdate, StreamOrder};
 use super::{ChainKey, Chains, Refusal};
 use crate::connection::Identity;
 use crate::outcome::{Outcome, compare_content};
@@ -20,7 +21,7 @@ use crate::{Error, Record};
 
 /// The version that a record makes of each stream, by name.
 #[derive(Clone, Default)]
-pub(super) struct Versions(Arc<[(String, u64)]>);
+pub(super) struct Versions(pub Arc<[(String, u64)]>);
 
 #[derive(Clone)]
 pub(super) enum UpdateResult {
@@ -61,12 +62,6 @@ pub(super) struct UpdateCall {
     pub number: u64,
     pub request_id: RequestId,
     pub after: Option<RequestId>,
-    /// Whether it builds on an update of its batch.
-    pub has_base: bool,
-    /// The number of the first call of its batch. A row has `None`.
-    pub batch_number: Option<u64>,
-    /// Whether its id was pending or recorded at its start. If it is recorded, its stream has no new update.
-    pub is_repeated: bool,
     /// The versions that it makes if it is recorded, with 0 where it expects none.
     pub versions: Versions,
     pub progress: watch::Receiver<Progress>,
@@ -80,16 +75,17 @@ pub(super) enum NamedCall {
     Completed(UpdateResult),
 }
 
-/// What one client keeps of its updates.
+/// What one client keeps of its calls, with or without streams.
 #[derive(Default)]
 pub(super) struct UpdateIndex {
     /// The last call with each id, until it has a result.
     pending_calls: HashMap<RequestId, Arc<UpdateCall>>,
     /// The number and result of the last valid call with each id, unless that is `Recorded`.
     failures: RecentMap<RequestId, (u64, UpdateResult)>,
-    /// It saves the look-up of a recorded `after`.
+    /// It saves the look-up of an `after` that is a recorded update.
     recorded_versions: RecentMap<RequestId, Versions>,
-    pub stream_order: StreamOrder,
+    pub batch_calls: BatchCalls,
+    pub conditional_updates: ConditionalUpdates,
 }
 
 /// Publishes the progress and the result of one call. If it is dropped, the call is undecided.
@@ -98,8 +94,11 @@ pub(crate) struct ResultSender {
     pub(super) call: Arc<UpdateCall>,
     pub(super) record: Arc<Record>,
     pub(super) predecessor_ids: Vec<RequestId>,
-    /// Only the later rows of its file depend on a row, so [`UpdateIndex`] lists none.
-    is_row: bool,
+    /// `None` for a row. Only the later rows of its file depend on that, so [`UpdateIndex`] lists none.
+    batch_number: Option<u64>,
+    conditional_call: Option<ConditionalCall>,
+    /// Present once `record` has no payload.
+    payload_digest: Option<Digest>,
     /// The pending call with the same id that this one hides, unless it is invalid.
     hidden_call: Option<Arc<UpdateCall>>,
     progress: watch::Sender<Progress>,
@@ -154,11 +153,9 @@ impl Content {
 
 impl UpdateIndex {
     pub fn get_pending_count(&self) -> usize {
-        self.pending_calls.len() + self.stream_order.get_stream_count()
-    }
-
-    pub fn is_recorded(&self, request_id: RequestId) -> bool {
-        self.recorded_versions.get_value(&request_id).is_some()
+        self.pending_calls.len()
+            + self.batch_calls.get_entry_count()
+            + self.conditional_updates.get_pending_count()
     }
 
     /// Returns the last valid call with `request_id`. A pending one must precede the call `end_number`.
@@ -178,7 +175,6 @@ impl UpdateIndex {
         &mut self,
         number: u64,
         record: Arc<Record>,
-        has_base: bool,
         batch_number: Option<u64>,
         chains: &Arc<Chains>,
     ) -> ResultSender {
@@ -191,17 +187,14 @@ impl UpdateIndex {
             number,
             request_id: record.request_id,
             after: record.after,
-            has_base,
-            batch_number,
-            is_repeated: self.pending_calls.contains_key(&record.request_id)
-                || self.is_recorded(record.request_id),
             versions: Versions(record.streams.iter().map(get_version).collect()),
             progress,
             result: result.then(|it| ready(it.unwrap_or(UpdateResult::Invalid))).boxed().shared(),
         });
-        let (mut hidden_call, is_row) = (None, batch_number.is_none());
-        if !is_row {
-            record.streams.iter().for_each(|it| self.stream_order.insert_call(&it.name, &call));
+        let (mut hidden_call, mut conditional_call) = (None, None);
+        if let Some(batch_number) = batch_number {
+            self.batch_calls.insert_call(batch_number, &call);
+            conditional_call = self.conditional_updates.insert_call(&record);
             hidden_call = self.pending_calls.insert(record.request_id, call.clone());
         }
         ResultSender {
@@ -209,7 +202,9 @@ impl UpdateIndex {
             call,
             record,
             predecessor_ids: Vec::new(),
-            is_row,
+            batch_number,
+            conditional_call,
+            payload_digest: None,
             hidden_call,
             progress: progress_sender,
             result: Some(result_sender),
@@ -224,7 +219,9 @@ impl UpdateIndex {
             UpdateResult::Invalid => {}
             UpdateResult::Recorded(versions) => {
                 self.failures.remove_value(&call.request_id);
-                self.recorded_versions.insert_value(call.request_id, versions.clone());
+                if !call.versions.0.is_empty() {
+                    self.recorded_versions.insert_value(call.request_id, versions.clone());
+                }
             }
             _ => {
                 if !matches!(result, UpdateResult::Undecided(_)) {
@@ -241,6 +238,15 @@ impl ResultSender {
         self.progress.send_replace(progress);
     }
 
+    /// Frees the payload of a record that is signed as `request`.
+    pub fn release_payload(&mut self, request: &Request) {
+        self.payload_digest = Some(match self.record.recipients {
+            Some(_) => Digest::hash_bytes(&self.record.payload),
+            None => request.get_payload_digest(),
+        });
+        Arc::make_mut(&mut self.record).payload = Bytes::new();
+    }
+
     /// Publishes what `outcome` means, given the reason for which the update would not have been sent.
     pub fn publish_outcome(&mut self, outcome: &Outcome, refusal: Option<&Refusal>) {
         let result = match (outcome, refusal) {
@@ -251,7 +257,7 @@ impl ResultSender {
             }
             _ => self.classify_outcome(outcome),
         };
-        self.publish_result(result, matches!(refusal, Some(Refusal::Blocked)));
+        self.publish_result(result);
     }
 
     fn classify_outcome(&self, outcome: &Outcome) -> UpdateResult {
@@ -273,45 +279,24 @@ impl ResultSender {
                 | Error::Expired
                 | Error::ClockBehind(_),
             ) => UpdateResult::Absent(self.build_content()),
-            Err(Error::Signer(_) | Error::Closed | Error::Unauthenticated { .. }) => {
-                UpdateResult::Undecided(self.build_content())
-            }
+            Err(
+                Error::Signer(_)
+                | Error::Closed
+                | Error::Unauthenticated { .. }
+                | Error::EarlierCallPending,
+            ) => UpdateResult::Undecided(self.build_content()),
             Err(_) => UpdateResult::Invalid,
         }
     }
 
-    /// With `is_transparent`, the updates behind it in [`StreamOrder`] build on the call before it.
-    pub(super) fn publish_result(&mut self, result: UpdateResult, is_transparent: bool) {
+    pub(super) fn publish_result(&mut self, result: UpdateResult) {
         let Some(sender) = self.result.take() else { return };
-        if self.is_row {
-            return drop(sender.send(result));
-        }
-        let index = &mut self.chains.state.lock().updates;
-        let (call, record) = (&self.call, &self.record);
-        let is_conditional = record.streams.iter().any(|it| it.expected_version.is_some());
-        let completed = match &result {
-            _ if is_transparent => None,
-            UpdateResult::Recorded(_) if call.is_repeated => None,
-            UpdateResult::Undecided(_) if index.is_recorded(call.request_id) => None,
-            UpdateResult::Recorded(_) => Some(CompletedUpdate::Recorded),
-            UpdateResult::Rejected | UpdateResult::Undecided(_) | UpdateResult::Invalid
-                if !is_conditional =>
-            {
-                None
-            }
-            _ => Some(CompletedUpdate::Failed(call.request_id)),
-        };
-        let UpdateIndex { stream_order, recorded_versions, .. } = index;
-        for StreamUpdate { name, expected_version, .. } in &record.streams {
-            let completed = completed.map(|it| match it {
-                CompletedUpdate::Failed(id) if expected_version.is_none() => {
-                    CompletedUpdate::FailedAppend(id)
-                }
-                _ => it,
-            });
-            stream_order.complete_call(name, call.number, completed, |id| {
-                recorded_versions.get_value(&id).is_some()
-            });
+        let Some(batch_number) = self.batch_number else { return drop(sender.send(result)) };
+        let (index, call) = (&mut self.chains.state.lock().updates, &self.call);
+        index.batch_calls.remove_call(batch_number, call);
+        if let Some(conditional_call) = self.conditional_call.take() {
+            let is_recorded = matches!(result, UpdateResult::Recorded(_));
+            index.conditional_updates.complete_call(conditional_call, &self.record, is_recorded);
         }
         index.store_result(call, &result);
         if index.pending_calls.get(&call.request_id).is_some_and(|it| it.number == call.number) {
@@ -329,7 +314,8 @@ impl ResultSender {
     fn build_content(&self) -> Arc<Content> {
         Arc::new(Content {
             record: Record { payload: Bytes::new(), ..Record::clone(&self.record) },
-            payload_digest: Digest::hash_bytes(&self.record.payload),
+            payload_digest: (self.payload_digest)
+                .unwrap_or_else(|| Digest::hash_bytes(&self.record.payload)),
             predecessor_ids: self.predecessor_ids.clone(),
         })
     }
@@ -342,7 +328,7 @@ impl Drop for ResultSender {
                 Ok(()) => UpdateResult::Undecided(self.build_content()),
                 Err(_) => UpdateResult::Invalid,
             };
-            self.publish_result(result, false);
+            self.publish_result(result);
         }
     }
 }

@@ -78,6 +78,12 @@ impl WaitGuard {
         self.graph.0.lock().calls[&self.request_id][0].0 != self.number
     }
 
+    /// Returns the ids that the earlier calls with its id wait for.
+    pub(super) fn list_earlier_targets(&self) -> Vec<RequestId> {
+        let calls = &self.graph.0.lock().calls[&self.request_id];
+        calls.iter().take_while(|it| it.0 != self.number).filter_map(|it| it.1).collect()
+    }
+
     pub(super) fn subscribe_to_after(&self) -> Option<watch::Receiver<()>> {
         self.after_signal.as_ref().map(|receiver| {
             let mut receiver = receiver.clone();

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use crate::Error;
 use crate::client::CallPermit;
 use crate::encryption::SelectedKeys;
-use crate::ordering::{Dependency, EntryGuard};
+use crate::ordering::{Dependency, EntryGuard, ResultSender};
 use crate::outcome::Outcome;
 
 #[derive(Clone)]
@@ -27,7 +27,8 @@ pub(crate) struct Job {
 
 /// Where the outcome of a [`Job`] goes.
 pub(crate) enum Recipient {
-    Caller(oneshot::Sender<Outcome>, Arc<CallPermit>),
+    /// The [`ResultSender`] is present if the `after` of an update can name this call.
+    Caller(oneshot::Sender<Outcome>, Arc<CallPermit>, Option<Box<ResultSender>>),
     /// The chain holds the permit.
     Chain(EntryGuard),
 }
@@ -54,12 +55,15 @@ impl Job {
 
     /// The callers of a chain hold the queue of jobs open instead.
     pub fn is_awaited(&self) -> bool {
-        matches!(&self.recipient, Recipient::Caller(caller, _) if !caller.is_closed())
+        matches!(&self.recipient, Recipient::Caller(caller, ..) if !caller.is_closed())
     }
 
     pub fn send_outcome(self, result: Result<CommitCertificate, Error>) {
         match self.recipient {
-            Recipient::Caller(caller, permit) => {
+            Recipient::Caller(caller, permit, result_sender) => {
+                if let Some(mut result_sender) = result_sender {
+                    result_sender.publish_outcome(&result, None);
+                }
                 drop(permit);
                 // The caller may have dropped its submission.
                 let _ = caller.send(result);

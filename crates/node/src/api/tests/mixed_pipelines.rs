@@ -54,12 +54,15 @@ impl Pipeline {
             }
             let needs_source = record.streams[0].expected_version.is_some() && !is_batch;
             record.after = match generator.random_range(0..4) {
-                _ if is_shuffled || needs_source && is_valid => previous_id,
+                // Separate calls have no other order.
+                _ if is_shuffled || is_valid && !is_batch => previous_id,
                 0 => None,
                 1 => Some(document_id),
                 2 if needs_source => records.first().map(|it| it.request_id),
                 _ => previous_id,
             };
+            // It may follow the calls of its successors.
+            record.version_observed = version == 0 && is_shuffled;
             records.push(record);
         }
         Self { name, records, is_batch, is_shuffled, is_valid, outcomes: Vec::new() }
@@ -102,20 +105,18 @@ impl Pipeline {
             let expected_version = record.streams[0].expected_version;
             let is_stated = match (index, expected_version) {
                 (0, _) => true,
-                (_, None) if self.is_shuffled => is_earlier(&self.records[index - 1]),
                 _ if self.is_batch => is_earlier(&self.records[index - 1]),
                 (_, Some(_)) => {
                     let source = record.after.and_then(find_record).map(|it| it.position);
                     source.is_some() && get_previous_position(entry) == source
                 }
-                // An append passes only appends, and the updates that are refused at once.
-                (_, None) => {
-                    let is_required = |it: &&Record| {
-                        is_earlier(it)
-                            || it.streams[0].expected_version.is_some() && !is_refused_at_once(it)
-                    };
-                    self.records[..index].iter().rfind(is_required).is_none_or(is_earlier)
-                }
+                (_, None) => match record.after {
+                    Some(id) => find_record(id).is_some_and(|it| it.position < entry.position),
+                    // An append that states nothing passes no update with an expected version.
+                    None => (self.records[..index].iter())
+                        .rfind(|it| it.streams[0].expected_version.is_some())
+                        .is_none_or(is_earlier),
+                },
             };
             if !is_stated {
                 return Err(format!("update {index} is recorded without its predecessor"));

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -38,7 +38,7 @@ enum Style {
     Unstated,
     /// With an `after` that names a record without streams.
     Unrelated,
-    /// With `after`, except for the last update, which has no expected version.
+    /// With `after`. The last update has no expected version.
     Unconditional,
 }
 
@@ -51,8 +51,6 @@ struct Run {
 struct Call {
     record: Record,
     entry_count_at_start: u64,
-    /// The time to its outcome, unless it had that at once.
-    duration: Arc<OnceLock<Duration>>,
     /// `None` if the call was cancelled.
     outcome: Option<Arc<OnceLock<Result<CommitCertificate, Error>>>>,
 }
@@ -170,13 +168,10 @@ impl Program {
         if style == Unrelated {
             records[1..].iter_mut().for_each(|it| it.after = Some(self.document_id));
         } else if style == Unconditional {
-            let last = records.last_mut().unwrap();
-            (last.after, last.streams[0].expected_version) = (None, None);
+            records.last_mut().unwrap().streams[0].expected_version = None;
         }
-        // Its last update follows the preceding one of its client, which so has no other writers of the stream.
-        let is_implicit = style == Unconditional;
         // A new client stands for another process, or for a restart.
-        let is_shared = style != Ordered && !is_implicit && generator.random_bool(0.6);
+        let is_shared = style != Ordered && generator.random_bool(0.6);
         let client = if is_shared {
             self.shared_client.clone()
         } else {
@@ -192,8 +187,7 @@ impl Program {
         for index in order {
             let client = clients[generator.random_range(0..2)].clone();
             if !pipeline.is_uncontested && generator.random_ratio(1, 16) {
-                let rival =
-                    if generator.random() && !is_implicit { &client } else { &self.rival }.clone();
+                let rival = if generator.random() { &client } else { &self.rival }.clone();
                 let version = records[index].streams[0].expected_version;
                 let record = build_update(&pipeline.name, version, "rival".into());
                 let call = rival.start_submission(record.with_version_observed()).await;
@@ -208,20 +202,16 @@ impl Program {
                 }
             });
             let entry_count_at_start = self.cluster.get_entry_count();
-            let (outcome, duration, started_at) =
-                (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()), Instant::now());
+            let outcome = Arc::new(OnceLock::new());
             let is_cancelled = pipeline.has_faults && generator.random_ratio(1, 8);
             if let Some(result) = call.as_mut().now_or_never() {
                 _ = outcome.set(result);
             } else if !is_cancelled {
-                let (outcome, duration) = (outcome.clone(), duration.clone());
-                tokio::spawn(call.map(move |result| {
-                    _ = duration.set(started_at.elapsed());
-                    _ = outcome.set(result);
-                }));
+                let outcome = outcome.clone();
+                tokio::spawn(call.map(move |result| _ = outcome.set(result)));
             }
             let (record, outcome) = (records[index].clone(), (!is_cancelled).then_some(outcome));
-            calls.push((index, Call { record, entry_count_at_start, duration, outcome }));
+            calls.push((index, Call { record, entry_count_at_start, outcome }));
             // Outcomes so arrive before, between and after the calls that depend on them.
             if generator.random_ratio(1, 3) {
                 sleep(Duration::from_millis(generator.random_range(0..60))).await;
@@ -242,19 +232,9 @@ impl Program {
             let pending_calls = Vec::from_iter(pending_calls);
             let entries = read_entries(&self.cluster, &self.rival).await;
             let is_missing = |id| find_entry(&entries, id).is_none();
-            // A retry shares its request with the earlier calls of its id, which can still record it.
-            let has_missing_after = |request_id| {
-                let mut calls = runs.iter().flat_map(|it| &it.calls).map(|it| &it.record);
-                is_missing(request_id)
-                    && calls
-                        .any(|it| it.request_id == request_id && it.after.is_some_and(is_missing))
-            };
             let is_waiting = |&(run, index): &(&&Run, usize)| {
-                let first_index = if run.style == Style::Batch { 0 } else { index };
-                run.calls[first_index..=index]
-                    .iter()
-                    .any(|it| has_missing_after(it.record.request_id))
-                    && (run.style != Style::Ordered)
+                let record = &run.calls[index].record;
+                is_missing(record.request_id) && record.after.is_some_and(is_missing)
             };
             if pending_calls.iter().all(is_waiting) {
                 return entries;
@@ -302,10 +282,9 @@ impl Pipeline {
             let states_content = match style {
                 Style::Batch => is_on_stream,
                 Style::Ordered => true,
-                Style::After | Style::Unrelated => {
-                    !self.has_faults && (is_on_stream || *style == Style::After)
+                Style::After | Style::Unrelated | Style::Unconditional => {
+                    !self.has_faults && (is_on_stream || *style != Style::Unrelated)
                 }
-                Style::Unconditional => !self.has_faults && is_on_stream,
                 _ => false,
             };
             let is_stated = |it: &Call| find_record(it).is_some_and(|e| has_content(e, &it.record));
@@ -318,16 +297,10 @@ impl Pipeline {
     }
 
     fn check_outcomes(&self, entries: &[Entry]) -> Result<(), String> {
-        let has_cancelled_call =
-            self.runs.iter().flat_map(|it| &it.calls).any(|it| it.outcome.is_none());
-        // An append is refused while its client's preceding update waits for a missing record.
-        let had_missing_after = self.runs.iter().flat_map(|it| &it.calls).any(|call| {
-            let source = call.record.after.and_then(|id| find_entry(entries, id));
-            source.is_some_and(|it| it.request.get_trade_id() == "filler")
-        });
+        let all_calls = Vec::from_iter(self.runs.iter().flat_map(|it| &it.calls));
+        let has_cancelled_call = all_calls.iter().any(|it| it.outcome.is_none());
         for Run { style, calls } in &self.runs {
-            for (index, Call { record, entry_count_at_start, duration, outcome }) in
-                calls.iter().enumerate()
+            for (index, Call { record, entry_count_at_start, outcome }) in calls.iter().enumerate()
             {
                 let Some(outcome) = outcome.as_ref().and_then(|it| it.get()) else { continue };
                 let entry = find_entry(entries, record.request_id);
@@ -342,20 +315,14 @@ impl Pipeline {
                 let source = record.after.and_then(|id| find_entry(entries, id));
                 let is_behind_filler = source.is_some_and(|it| !it.request.has_updates());
                 let is_append = record.streams[0].expected_version.is_none();
-                let may_be_behind_waiting = is_append
-                    && had_missing_after
-                    && duration.get().is_some_and(|it| it.as_secs() >= 5);
                 // Only these can be linked to a call of another run.
                 let may_follow_cancelled_call = match style {
-                    Style::Batch if !is_append => false,
-                    Style::Isolated => false,
-                    _ if is_append || *style == Style::Shuffled => has_cancelled_call,
+                    Style::Batch | Style::Isolated => false,
+                    Style::Shuffled => has_cancelled_call,
                     _ => calls[..index].iter().any(|it| it.outcome.is_none()),
                 };
                 let is_true = match outcome {
-                    Err(Error::VersionSource(_))
-                        if is_behind_filler && !is_append || may_be_behind_waiting =>
-                    {
+                    Err(Error::VersionSource(_)) if is_behind_filler && !is_append => {
                         !(is_last && entry.is_some())
                     }
                     Ok(_)
@@ -374,6 +341,11 @@ impl Pipeline {
                     Err(Error::PredecessorFailed) => {
                         entry.is_none_or(|it| !is_last && it.position.0 >= *entry_count_at_start)
                     }
+                    Err(Error::EarlierCallPending) => all_calls.iter().any(|it| {
+                        !std::ptr::eq(&it.record, record)
+                            && it.record.request_id == record.request_id
+                            && it.record.after.is_some()
+                    }),
                     Err(Error::Signer(_)) => self.has_faults && !(is_last && entry.is_some()),
                     // It was linked to a cancelled call whose client is dropped, so its request may still commit.
                     Err(Error::Closed) => may_follow_cancelled_call,

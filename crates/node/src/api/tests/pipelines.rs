@@ -1,6 +1,8 @@
 //! What a stream update depends on (`docs/streams.md`, "Pipelining"), one case for each rule.
 
+use std::slice::from_ref;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -118,7 +120,7 @@ async fn an_invalid_update_fails_the_later_ones_of_its_batch_and_no_other_call()
     let first = first.clone().with_after(first.request_id);
     assert_outcomes(&submit_batch(&client, &[first, second]).await, "After PredecessorFailed");
     // An append states nothing, so it may be the third update of that pipeline.
-    assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "PredecessorFailed");
+    assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "VersionSource");
     let unconditional = build_append("other");
     let records =
         [invalidate_record(&unconditional), unconditional.with_request_id(RequestId::generate())];
@@ -297,11 +299,8 @@ async fn an_update_that_states_nothing_about_its_stream_fails_with_the_preceding
             false => submit_all(&client, &records).await,
         };
         assert_outcomes(&outcomes[..3], "Ok StreamRejected Ok");
-        assert_outcomes(
-            &outcomes[3..],
-            "VersionSource VersionSource PredecessorFailed PredecessorFailed",
-        );
-        assert_outcomes(&submit_in_turn(&client, &records[5..6]).await, "PredecessorFailed");
+        assert_outcomes(&outcomes[3..], "VersionSource VersionSource VersionSource VersionSource");
+        assert_outcomes(&submit_in_turn(&client, &records[5..6]).await, "VersionSource");
     }
     assert_eq!(wait_for(cluster.create_client(0).get_stream("title")).await.unwrap().version, 1);
 }
@@ -324,22 +323,22 @@ async fn a_failure_outlasts_other_updates_and_reads_until_a_version_is_observed(
     assert!(outcomes.iter().all(Result::is_ok));
     let row = Record { trade_id: "LC-2".into(), ..build_record(&[("title", 1)]) };
     assert_outcomes(&[wait_for(submit_row(row)).await], "PredecessorFailed");
-    let observed = build_append("title").with_version_observed();
+    let observed = build_record(&[("title", 1)]).with_version_observed();
     let records = [build_append("title"), second, observed, build_append("title")];
     assert_outcomes(
         &submit_in_turn(&client, &records).await,
-        "PredecessorFailed PredecessorFailed Ok Ok",
+        "VersionSource PredecessorFailed Ok Ok",
     );
 }
 
 #[tokio::test]
-async fn updates_without_an_expected_version_keep_their_order_and_pass_a_rejected_one() {
+async fn appends_keep_the_order_of_their_batch_and_pass_a_rejected_call() {
     let cluster = Cluster::start().await;
     let (client, rival) = (cluster.create_client(0), cluster.create_client(1));
     wait_for(rival.submit(build_append("title"))).await.unwrap();
     assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "StreamRejected");
     create_rival_stream(&cluster, "title").await;
-    let outcomes = submit_all(&client, &[(); 8].map(|()| build_append("title"))).await;
+    let outcomes = submit_batch(&client, &[(); 8].map(|()| build_append("title"))).await;
     assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position).is_sorted());
 }
 
@@ -415,16 +414,6 @@ async fn an_isolated_update_needs_an_after_that_makes_its_version() {
 }
 
 #[tokio::test]
-async fn an_append_behind_a_refused_update_awaits_the_call_before_that_one() {
-    let cluster = Cluster::start().await;
-    create_rival_stream(&cluster, "title").await;
-    let [first, second] = build_pipeline("title");
-    let records = [first, second, build_append("title")];
-    let outcomes = submit_all(&cluster.create_client(0), &records).await;
-    assert_outcomes(&outcomes, "StreamRejected VersionSource PredecessorFailed");
-}
-
-#[tokio::test]
 async fn a_retry_does_not_await_the_append_behind_its_first_call() {
     let cluster = Cluster::start().await;
     let (client, first) = (cluster.create_client(0), build_append("title"));
@@ -433,32 +422,6 @@ async fn a_retry_does_not_await_the_append_behind_its_first_call() {
     let outcomes = submit_in_turn(&client, &[first, invalidate_record(&second)]).await;
     assert_outcomes(&outcomes, "Ok Invalid");
     assert_outcomes(&submit_all(&client, &[third, second]).await, "Ok Ok");
-}
-
-#[tokio::test]
-async fn an_update_without_an_expected_version_awaits_one_with_an_unrelated_after() {
-    let cluster = Cluster::start().await;
-    create_rival_stream(&cluster, "title").await;
-    let (client, document) = (cluster.create_client(0), build_record(&[]));
-    let first =
-        build_record(&[("title", 7)]).with_version_observed().with_after(document.request_id);
-    let outcomes = submit_all(&client, &[first, build_append("title"), document]).await;
-    assert_outcomes(&outcomes, "StreamRejected PredecessorFailed Ok");
-}
-
-/// The client cannot tell whether the missing record waits for the append.
-#[tokio::test]
-async fn an_append_behind_an_update_whose_after_stays_missing_is_refused() {
-    let cluster = Cluster::start().await;
-    let (client, other) = (cluster.create_client(0), cluster.create_client(0));
-    let [first, second, third] = add_afters([(); 3].map(|()| build_append("title")));
-    let submissions = [
-        client.start_submission(third).await.unwrap(),
-        other.start_submission(second).await.unwrap(),
-    ];
-    let records = [first.clone(), build_append("title"), first.with_version_observed()];
-    assert_outcomes(&submit_in_turn(&client, &records).await, "VersionSource PredecessorFailed Ok");
-    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok Ok");
 }
 
 #[tokio::test]
@@ -490,27 +453,6 @@ async fn an_after_must_have_made_the_expected_version_through_any_client() {
     assert_outcomes(&submit_all(&cluster.create_client(0), &records).await, "Ok Ok");
 }
 
-/// K942.
-#[tokio::test]
-async fn the_retry_of_an_older_update_does_not_hide_a_failure() {
-    let cluster = Cluster::start().await;
-    for is_awaited in [false, true] {
-        let (client, name) = (cluster.create_client(0), format!("title-{is_awaited}"));
-        let creation = build_record(&[(&name, 0)]);
-        let records = [
-            creation.clone(),
-            build_record(&[(&name, 7)]).with_version_observed(),
-            creation,
-            build_append(&name),
-        ];
-        let outcomes = match is_awaited {
-            true => submit_in_turn(&client, &records).await,
-            false => submit_all(&client, &records).await,
-        };
-        assert_outcomes(&outcomes, "Ok StreamRejected Ok PredecessorFailed");
-    }
-}
-
 #[tokio::test]
 async fn a_recorded_update_stays_a_source_behind_the_cancelled_retry_of_its_base() {
     let cluster = Cluster::start().await;
@@ -539,78 +481,6 @@ async fn after_names_the_last_call_with_its_id_while_an_earlier_one_is_pending()
     let outcomes = submit_in_turn(&client, &[change_payload(&first), second]).await;
     assert_outcomes(&outcomes, "Conflict PredecessorFailed");
     wait_for(waiting).await.unwrap();
-}
-
-/// K963.
-#[tokio::test]
-async fn the_retry_of_a_refused_append_passes_no_predecessor() {
-    let cluster = Cluster::start().await;
-    create_rival_stream(&cluster, "invoice").await;
-    let (client, records) =
-        (cluster.create_client(0), [build_record(&[("invoice", 0)]), build_append("invoice")]);
-    assert_outcomes(&submit_batch(&client, &records).await, "StreamRejected PredecessorFailed");
-    assert_outcomes(&submit_all(&client, &records[1..]).await, "PredecessorFailed");
-
-    let (document, append) = (build_record(&[]), build_append("title"));
-    let creation = build_record(&[("title", 0)]).with_after(document.request_id);
-    let creation = client.start_submission(creation).await.unwrap();
-    let outcomes =
-        submit_in_turn(&client, &[append.clone(), append.clone(), document, append]).await;
-    assert_outcomes(&outcomes, "VersionSource VersionSource Ok Ok");
-    wait_for(creation).await.unwrap();
-}
-
-/// K964.
-#[tokio::test]
-async fn a_pending_document_of_the_client_is_not_missing() {
-    let cluster = Cluster::start().await;
-    let (client, document) = (cluster.create_client_without_timeout(0), build_record(&[]));
-    wait_for(client.submit(build_record(&[]))).await.unwrap();
-    cluster
-        .validators
-        .iter()
-        .for_each(|it| it.update_status(|status| status.free_window_bytes = 0));
-    let creation = build_record(&[("title", 0)]).with_after(document.request_id);
-    let mut submissions = Vec::new();
-    for record in [document, creation, build_append("title")] {
-        submissions.push(client.start_submission(record).await.unwrap());
-    }
-    // This append is refused for a missing record, and its timeout starts later.
-    let waiting = build_record(&[("other", 0)]).with_after(RequestId::generate());
-    let _waiting = client.start_submission(waiting).await.unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-    assert_outcomes(&submit_all(&client, &[build_append("other")]).await, "VersionSource");
-    cluster
-        .validators
-        .iter()
-        .for_each(|it| it.update_status(|status| status.free_window_bytes = 1));
-    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok Ok Ok");
-}
-
-/// K965.
-#[tokio::test]
-async fn a_retry_is_not_refused_while_its_first_call_can_commit() {
-    let cluster = Cluster::start().await;
-    let (client, document, append) =
-        (cluster.create_client(0), build_record(&[]), build_append("title"));
-    let first_call =
-        client.start_submission(append.clone().with_after(document.request_id)).await.unwrap();
-    let invalid = invalidate_record(&build_record(&[("title", 0)]));
-    wait_for(client.submit(invalid)).await.unwrap_err();
-    let retry = client.start_submission(append).await.unwrap();
-    // The look-ups of a client run in order, so this refusal follows the one of the retry.
-    let refused = build_record(&[("other", 1)]).with_after(
-        wait_for(client.submit(build_record(&[])))
-            .await
-            .unwrap()
-            .entry
-            .request
-            .get_key()
-            .request_id,
-    );
-    assert_outcomes(&submit_all(&client, &[refused]).await, "VersionSource");
-    wait_for(client.submit(document)).await.unwrap();
-    assert_outcomes(&wait_for(join_all([first_call, retry])).await, "Ok Ok");
 }
 
 /// K967.
@@ -657,21 +527,6 @@ async fn a_repeated_update_does_not_pass_the_rejected_append_before_it() {
             submit_in_turn(&client, &[document.clone(), append.clone(), update.clone()]).await;
         assert!(outcomes[1..].iter().all(Result::is_err), "{outcomes:?}");
     }
-}
-
-#[tokio::test]
-async fn an_append_behind_a_cancelled_one_awaits_the_call_before_that_one() {
-    let cluster = Cluster::start().await;
-    create_rival_stream(&cluster, "title").await;
-    let config = ClientConfig { max_pending_requests: 1, ..build_config() };
-    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
-    let creation = client.start_submission(build_record(&[("title", 0)])).await.unwrap();
-    let mut cancelled = Box::pin(client.submit(build_append("title")));
-    let mut last = Box::pin(client.submit(build_append("title")));
-    assert!(cancelled.as_mut().now_or_never().is_none() && last.as_mut().now_or_never().is_none());
-    drop(cancelled);
-    let outcomes = [wait_for(creation).await, wait_for(last).await];
-    assert_outcomes(&outcomes, "StreamRejected PredecessorFailed");
 }
 
 #[tokio::test]
@@ -723,4 +578,204 @@ async fn waiting_records_leave_capacity_for_their_predecessor() {
         records.reverse();
         assert_outcomes(&submit_all(&client, &records).await, &["Ok"; 7].join(" "));
     }
+}
+
+#[tokio::test]
+async fn an_append_behind_a_refused_update_is_refused() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let [first, second] = build_pipeline("title");
+    let records = [first, second, build_append("title")];
+    let outcomes = submit_all(&cluster.create_client(0), &records).await;
+    assert_outcomes(&outcomes, "StreamRejected VersionSource VersionSource");
+}
+
+#[tokio::test]
+async fn an_append_is_refused_behind_an_update_with_an_unrelated_after() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    let first =
+        build_record(&[("title", 7)]).with_version_observed().with_after(document.request_id);
+    let outcomes = submit_all(&client, &[first, build_append("title"), document]).await;
+    assert_outcomes(&outcomes, "StreamRejected VersionSource Ok");
+}
+
+/// K942.
+#[tokio::test]
+async fn the_retry_of_an_older_update_does_not_hide_a_failure() {
+    let cluster = Cluster::start().await;
+    for is_awaited in [false, true] {
+        let (client, name) = (cluster.create_client(0), format!("title-{is_awaited}"));
+        let creation = build_record(&[(&name, 0)]);
+        let records = [
+            creation.clone(),
+            build_record(&[(&name, 7)]).with_version_observed(),
+            creation,
+            build_append(&name),
+        ];
+        let outcomes = match is_awaited {
+            true => submit_in_turn(&client, &records).await,
+            false => submit_all(&client, &records).await,
+        };
+        assert_outcomes(&outcomes, "Ok StreamRejected Ok VersionSource");
+    }
+}
+
+#[tokio::test]
+async fn an_append_behind_a_cancelled_one_is_refused_for_the_call_before_that_one() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let config = ClientConfig { max_pending_requests: 1, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let creation = client.start_submission(build_record(&[("title", 0)])).await.unwrap();
+    let mut cancelled = Box::pin(client.submit(build_append("title")));
+    let mut last = Box::pin(client.submit(build_append("title")));
+    assert!(cancelled.as_mut().now_or_never().is_none() && last.as_mut().now_or_never().is_none());
+    drop(cancelled);
+    let outcomes = [wait_for(creation).await, wait_for(last).await];
+    assert_outcomes(&outcomes, "StreamRejected VersionSource");
+}
+
+/// K963.
+#[tokio::test]
+async fn the_retry_of_a_refused_append_passes_no_predecessor() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "invoice").await;
+    let (client, records) =
+        (cluster.create_client(0), [build_record(&[("invoice", 0)]), build_append("invoice")]);
+    assert_outcomes(&submit_batch(&client, &records).await, "StreamRejected PredecessorFailed");
+    assert_outcomes(&submit_all(&client, &records[1..]).await, "VersionSource");
+
+    let (document, append) = (build_record(&[]), build_append("title"));
+    let creation = build_record(&[("title", 0)]).with_after(document.request_id);
+    let creation = client.start_submission(creation).await.unwrap();
+    let outcomes = submit_in_turn(&client, &[append.clone(), append.clone(), document]).await;
+    assert_outcomes(&outcomes, "VersionSource VersionSource Ok");
+    wait_for(creation).await.unwrap();
+    assert_outcomes(&submit_in_turn(&client, &[append]).await, "Ok");
+}
+
+/// K964.
+#[tokio::test]
+async fn an_append_neither_awaits_nor_fails_with_an_append_that_it_does_not_name() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    let waiting = build_append("title").with_after(RequestId::generate());
+    let _waiting = client.start_submission(waiting).await.unwrap();
+    client.start_batch().fail_record(build_append("title"));
+    assert_outcomes(&submit_in_turn(&client, &[build_append("title")]).await, "Ok");
+}
+
+#[tokio::test]
+async fn a_recorded_append_is_not_refused_and_stays_the_base_of_its_batch() {
+    let cluster = Cluster::start().await;
+    let (client, append) = (cluster.create_client(0), build_append("title"));
+    let records = [append.clone(), build_record(&[("title", 7)])];
+    assert_outcomes(&submit_batch(&client, &records).await, "Ok StreamRejected");
+    assert_outcomes(
+        &submit_batch(&client, &[append, build_record(&[("title", 1)])]).await,
+        "Ok Ok",
+    );
+}
+
+/// K982.
+#[tokio::test]
+async fn a_repeated_batch_keeps_its_order_while_its_first_calls_wait() {
+    let cluster = Cluster::start().await;
+    let (client, [first, second, third]) =
+        (cluster.create_client(0), [(); 3].map(|()| build_append("title")));
+    let (records, mut submissions) = ([second.with_after(first.request_id), third], Vec::new());
+    for batch in [client.start_batch(), client.start_batch()] {
+        for record in records.clone() {
+            submissions.push(batch.start_submission(record).await.unwrap());
+        }
+    }
+    submissions.push(client.start_submission(first).await.unwrap());
+    let outcomes = wait_for(join_all(submissions)).await;
+    let positions = Vec::from_iter(outcomes.into_iter().map(|it| it.unwrap().entry.position.0));
+    assert_eq!(positions, [1, 2, 1, 2, 0]);
+}
+
+/// K965, K979.
+#[tokio::test]
+async fn a_refused_retry_is_undecided_while_its_first_call_waits_and_keeps_no_capacity() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let config = ClientConfig { max_pending_requests: 4, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let (document, rejected) = (build_record(&[]), build_record(&[("title", 0)]));
+    assert_outcomes(&submit_all(&client, from_ref(&rejected)).await, "StreamRejected");
+    let (appends, mut first_calls) = ([(); 3].map(|()| build_append("title")), Vec::new());
+    for append in appends.clone() {
+        let append = append.with_after(document.request_id);
+        first_calls.push(client.start_submission(append).await.unwrap());
+    }
+    let retries = appends.map(|it| it.with_after(rejected.request_id));
+    assert_outcomes(&submit_all(&client, &retries).await, &["EarlierCallPending"; 3].join(" "));
+    wait_for(client.submit(document)).await.unwrap();
+    assert_outcomes(&wait_for(join_all(first_calls)).await, "Ok Ok Ok");
+    assert_outcomes(&submit_all(&client, &retries).await, "Ok Ok Ok");
+}
+
+/// K965.
+#[tokio::test]
+async fn a_refused_retry_gets_the_outcome_of_its_first_call_that_is_sent() {
+    let cluster = Cluster::start().await;
+    let (client, append) = (cluster.create_client_without_timeout(0), build_append("title"));
+    wait_for(client.submit(build_record(&[]))).await.unwrap();
+    let set_window = |bytes| {
+        let validators = cluster.validators.iter();
+        validators.for_each(|it| it.update_status(|status| status.free_window_bytes = bytes));
+    };
+    set_window(0);
+    let first_call = client.start_submission(append.clone()).await.unwrap();
+    let mut submissions = Vec::new();
+    for record in [append, build_append("title")] {
+        let batch = client.start_batch();
+        batch.fail_record(build_append("title"));
+        submissions.push(batch.start_submission(record).await.unwrap());
+    }
+    // The look-ups of a client run in order, so this refusal follows the one of the retry.
+    assert_outcomes(&[wait_for(submissions.pop().unwrap()).await], "PredecessorFailed");
+    set_window(1);
+    submissions.push(first_call);
+    assert_outcomes(&wait_for(join_all(submissions)).await, "Ok Ok");
+}
+
+/// K971.
+#[tokio::test]
+async fn after_covers_the_content_of_a_record_without_streams() {
+    let cluster = Cluster::start().await;
+    let document = build_record(&[]);
+    wait_for(cluster.create_client(0).submit(document.clone())).await.unwrap();
+    let changed = change_payload(&document);
+    let update = build_record(&[("title", 0)]).with_after(document.request_id);
+    let (records, expected) = ([changed.clone(), update.clone()], "Conflict PredecessorFailed");
+    assert_outcomes(&submit_all(&cluster.create_client(0), &records).await, expected);
+    assert_outcomes(&submit_batch(&cluster.create_client(0), &records).await, expected);
+    assert_outcomes(&submit_in_turn(&cluster.create_client(0), &records).await, expected);
+    let client = cluster.create_client(0);
+    client.start_batch().fail_record(changed);
+    assert_outcomes(
+        &submit_in_turn(&client, &[update.clone(), document, update]).await,
+        "PredecessorFailed Ok Ok",
+    );
+}
+
+#[tokio::test]
+async fn records_that_wait_for_longer_than_their_lifetime_leave_capacity_for_their_predecessor() {
+    let cluster = Cluster::start().await;
+    let request_lifetime = Duration::from_secs(1);
+    let config = ClientConfig { max_pending_requests: 4, request_lifetime, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let (batch, missing_id) = (client.start_batch(), RequestId::generate());
+    // These take the waiting share until their predecessor is dropped.
+    let _predecessor = batch.add_record(build_append("title"));
+    let mut submissions = Vec::new();
+    for _ in 0..3 {
+        submissions.push(batch.start_submission(build_append("title")).await.unwrap());
+    }
+    let call = client.start_submission(build_record(&[]).with_after(missing_id));
+    assert!(tokio::time::timeout(4 * request_lifetime, call).await.is_err(), "it has a permit");
 }
