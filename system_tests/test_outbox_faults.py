@@ -152,27 +152,30 @@ def test_invalid_rows_leave_no_call_open(connectors: Connectors) -> None:
     assert gateway.get_usage("pending_records") == 0
 
 
-def test_a_deleted_row_stops_its_trade_unless_it_is_recorded(connectors: Connectors) -> None:
+@pytest.mark.parametrize("recorded_id", ["recorded", r"C:\u0000"])
+def test_a_deleted_row_stops_its_trade_unless_it_is_recorded(
+    connectors: Connectors, recorded_id: str
+) -> None:
     gateway, database, request_id = connectors.start_gateway(), connectors.database, str(uuid4())
     connectors.start_relay(gateway.get_url())
-    connectors.insert_row("recorded", "1", request_id=request_id)
+    connectors.insert_row(recorded_id, "1", request_id=request_id)
     connectors.wait_for_certificates()
     connectors.insert_row("conflict", "1", request_id=request_id)
     connectors.insert_row("invalid", "1", kind="misspelled")
     connectors.wait_for_count("outbox WHERE error IS NOT NULL", 2)
     database.run_query("DELETE FROM outbox")
-    for trade_id in ["invalid", "conflict", "recorded"]:
+    for trade_id in ["invalid", "conflict", recorded_id]:
         connectors.insert_row(trade_id, "2")
     connectors.wait_for_count("outbox WHERE position IS NULL AND error IS NULL", 0)
     query = "SELECT trade_id, error::json->>'error' FROM outbox ORDER BY id"
-    expected = ["invalid|predecessor_missing", "conflict|predecessor_missing", "recorded|"]
+    expected = ["invalid|predecessor_missing", "conflict|predecessor_missing", f"{recorded_id}|"]
     assert database.run_query(query).split() == expected
 
     database.run_query(
         "UPDATE outbox SET predecessor_id = NULL, error = NULL WHERE error IS NOT NULL"
     )
     connectors.wait_for_certificates()
-    assert [connectors.list_payloads(it) for it in ["invalid", "recorded"]] == [["2"], ["1", "2"]]
+    assert [connectors.list_payloads(it) for it in ["invalid", recorded_id]] == [["2"], ["1", "2"]]
 
 
 def test_a_locked_row_does_not_make_the_relay_leave_its_gateway(connectors: Connectors) -> None:

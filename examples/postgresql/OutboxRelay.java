@@ -196,7 +196,9 @@ public class OutboxRelay {
     /** The JDK has no JSON parser. PostgreSQL's refuses NUL, which a stored trade id can have. */
     String parseField(String json, String name) throws SQLException {
         ResultReader<String> reader = result -> result.next() ? result.getString(1) : null;
-        return runStatement("SELECT CAST(? AS json)->>?", reader, json.replace("\\u0000", "\\uFFFD"), name);
+        // The second half of an escaped backslash must start no escape sequence.
+        var text = json.replace("\\\\", "\\u005C").replace("\\u0000", "\\uFFFD");
+        return runStatement("SELECT CAST(? AS json)->>?", reader, text, name);
     }
 
     synchronized <T> T runStatement(String text, ResultReader<T> reader, Object... parameters) throws SQLException {
