@@ -37,7 +37,7 @@ The medians of the runs grow by 6% and 10%, against 67% and 31%. The slow third 
 ## What remains
 
 - A valid slot, a file of the full length, and two or more unreadable sectors in its group are still ambiguous. The log counts as
-  lost, because a rejoin costs only time. The runbook's manual recovery stays for that.
+  lost, because a rejoin costs only time. The runbook's manual recovery stays for that. [K16b](bug-k16b-unreadable-unsynced-sectors.md) later removed the ambiguity.
 - A synced last group is truncated if the mark is outdated and two of its sectors or its slot's go bad, other than as above. That needs
   a disk that breaks the assumption on fsync twice, in the last group before a power loss. D3 is the defense.
 - A file of version 2 has no slots. The validator rotates it after its first write.

@@ -47,10 +47,12 @@ pub struct RecordHeader {
 }
 
 /// States that `synced_length` bytes of the file with `marker` were durable.
-#[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub struct SyncMark {
     pub marker: [u8; 8],
     pub synced_length: u64,
+    /// Whether its writer syncs every mark before it sends a vote. Release 0.4.0 and earlier do not.
+    pub is_exact: bool,
 }
 
 /// The valid prefix of a file.
@@ -109,13 +111,27 @@ impl RecordHeader {
 
 impl SyncMark {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = encode(self);
-        append_checksum(&mut bytes, 0, 0);
+        let mut bytes = encode(&(self.marker, self.synced_length));
+        append_checksum(&mut bytes, 0, self.is_exact.into());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        decode(verify_checksum(bytes, 0)?).ok()
+        [true, false].into_iter().find_map(|is_exact| {
+            let (marker, synced_length) = decode(verify_checksum(bytes, is_exact.into())?).ok()?;
+            Some(Self { marker, synced_length, is_exact })
+        })
+    }
+
+    /// Returns whether no vote has been sent that the file with `header` holds from `offset`, the start
+    /// of its last group: the mark is that of the sync directly before that group.
+    pub fn precedes_group(&self, header: &FileHeader, offset: u64) -> bool {
+        // A rotation leaves the previous file's last mark.
+        let expected_length = match self.marker == header.marker {
+            true => Some(offset),
+            false => Some(header.previous_length).filter(|_| offset == header.initial_length),
+        };
+        self.is_exact && expected_length == Some(self.synced_length)
     }
 }
 

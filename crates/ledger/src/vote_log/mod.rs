@@ -147,6 +147,7 @@ impl<F: FileSystem> VoteLog<F> {
                     log.store_sync_mark(SyncMark {
                         marker: header.marker,
                         synced_length: *length,
+                        is_exact: true,
                     })?;
                 }
                 writer.resume_file(last_group.number)?;
@@ -413,7 +414,7 @@ impl<F: FileSystem> LogDirectory<F> {
         };
         self.parse_files(|path| {
             let mut reader = SectorReader::open(&self.file_system, path)?;
-            let mut last_group = LastGroup::read(&mut reader)?;
+            let mut last_group = LastGroup::read(&mut reader, sync_mark)?;
             // A mark is torn only after the fsync of its group. One that has gone bad may have named it.
             if has_mark && sync_mark.is_none() {
                 // No slot is written beside a torn mark, so a power loss does not explain both.

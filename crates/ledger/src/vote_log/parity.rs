@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kiravale_types::encoding::encode;
 
-use super::format::{FILE_HEADER_BYTES, FileHeader, SECTOR_BYTES};
+use super::format::{FILE_HEADER_BYTES, FileHeader, SECTOR_BYTES, SyncMark};
 use super::sector_reader::SectorReader;
 use crate::FileSystem;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
@@ -137,9 +137,12 @@ impl GroupParity {
 impl LastGroup {
     /// It fails with [`io::ErrorKind::UnexpectedEof`] if the group may have been synced, and too many
     /// of its sectors are unreadable to restore it.
-    pub fn read(file: &mut SectorReader<impl FileSystem>) -> io::Result<Self> {
+    pub fn read(
+        file: &mut SectorReader<impl FileSystem>,
+        sync_mark: Option<SyncMark>,
+    ) -> io::Result<Self> {
         let header = FileHeader::decode(&file.read_part(0..FILE_HEADER_BYTES as u64)?)?;
-        let Some(area) = header.and_then(|it| it.get_parity_area()) else {
+        let Some((header, area)) = header.and_then(|it| Some((it, it.get_parity_area()?))) else {
             return Ok(Self::default());
         };
         let slots = file.read_part(area)?;
@@ -155,7 +158,9 @@ impl LastGroup {
         // An fsync also makes the length durable, so a shorter file proves that it did not complete.
         if group.offsets.end <= file.get_length() {
             restored_sector = group.restore_sector(file)?;
-            if restored_sector.is_none() {
+            let is_unsent =
+                sync_mark.is_some_and(|it| it.precedes_group(&header, group.offsets.start));
+            if restored_sector.is_none() && !is_unsent {
                 file.limit_unreadable_sectors(group.offsets.clone(), 1)?;
             }
         }

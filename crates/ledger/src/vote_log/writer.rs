@@ -77,7 +77,7 @@ impl<A: AppendFile> FileWriter<A> {
     }
 
     pub fn get_sync_mark(&self) -> SyncMark {
-        SyncMark { marker: self.header.marker, synced_length: self.synced_length }
+        SyncMark { marker: self.header.marker, synced_length: self.synced_length, is_exact: true }
     }
 
     pub fn append_record(&mut self, parts: &[Bytes]) -> io::Result<()> {

@@ -100,6 +100,51 @@ fn every_state_of_the_sectors_of_one_sync_is_recovered_or_reported() {
     }
 }
 
+/// Returns the disk of a log whose last group has the complete length, a valid slot, and only unreadable
+/// sectors. `edit_mark` gets the marks before and after that group's sync, and returns the stored one.
+fn build_unreadable_group(
+    is_rotated: bool,
+    edit_mark: impl FnOnce([Bytes; 2]) -> Vec<u8>,
+) -> MemoryFileSystem {
+    let (disk, mut log) = create_log(2);
+    if is_rotated {
+        log.rotate((0..2).map(build_record)).and_then(|pruner| pruner.prune()).unwrap();
+    }
+    let mark_path = Path::new(DIRECTORY).join("sync-mark");
+    let (start, previous_mark) = (log.get_file_bytes(), disk.read_file(&mark_path).unwrap());
+    log.append([Bytes::from(vec![7; 9000])]).and_then(|()| log.sync()).unwrap();
+    disk.write_file(&mark_path, &edit_mark([previous_mark, disk.read_file(&mark_path).unwrap()]));
+    for offset in (start..log.get_file_bytes()).step_by(SECTOR_BYTES) {
+        disk.set_unreadable_sector(&get_path(1 + u64::from(is_rotated)), offset as usize).unwrap();
+    }
+    disk
+}
+
+#[test]
+fn log_survives_a_power_loss_that_leaves_several_unsynced_sectors_unreadable() {
+    for is_rotated in [false, true] {
+        let disk = build_unreadable_group(is_rotated, |[previous, _]| previous.to_vec());
+        let (mut log, recovery) = open_log(&disk);
+        assert_eq!(recovery, build_recovery(0..2));
+        log.append(build_record(2)).and_then(|()| log.sync()).unwrap();
+        assert_eq!(open_log(&disk).1, build_recovery(0..3));
+    }
+}
+
+#[test]
+fn several_unreadable_sectors_lose_the_log_unless_the_mark_shows_that_no_vote_was_sent() {
+    // Release 0.4.0 does not sync its mark, and so can leave the previous one after a completed sync.
+    let convert_to_earlier_release = |[previous, _]: [Bytes; 2]| {
+        [&previous[..16], &crc32fast::hash(&previous[..16]).to_le_bytes()].concat()
+    };
+    for is_rotated in [false, true] {
+        assert!(is_lost(&build_unreadable_group(is_rotated, |[_, last]| last.to_vec())));
+        assert!(is_lost(&build_unreadable_group(is_rotated, |_| Vec::new())));
+        assert!(is_lost(&build_unreadable_group(is_rotated, |_| vec![0xa5; 20])));
+        assert!(is_lost(&build_unreadable_group(is_rotated, convert_to_earlier_release)));
+    }
+}
+
 #[test]
 fn synced_record_is_not_dropped_silently_after_a_power_loss_and_any_bad_sectors() {
     let mark_path = Path::new(DIRECTORY).join("sync-mark");
