@@ -23,8 +23,10 @@ On a disk whose flush dominates, the time doubles. Commit latency was not measur
 **A second fix.** A loss was still silent if the mark, the last group's slot and that group all went bad. No slot is written beside a torn mark, so an invalid mark with an invalid slot now loses the log, which is reported.
 Recovery first repairs a torn mark, so that two power losses in a row do not leave both (`synced_record_is_not_dropped_silently_with_its_slot_and_the_mark`).
 
-**What remains.** In the first two groups of a file, an unused slot is zero. If that slot and the group read as zeros, the files equal those of a power loss that has torn the previous mark, and no rule can tell them apart.
-`first_groups_of_a_file_are_not_dropped_silently_if_their_slot_reverts_to_zeros` is the expected failure. D3 is the defense there, and if the mark is deleted or rolled back.
-Several unreadable sectors in the last group still lose the log, which is reported.
+**A third fix.** In the first two groups of a file, an unused slot was zero. If that slot and the group read as zeros, the files equaled those of a power loss that has torn the previous mark.
+A new file now starts with two empty groups, so no slot is ever unused. That needs no further fsync, and no reader changes. The test above covers those groups, which were its expected failure.
+
+**What remains.** D3 is the defense if the mark is deleted or rolled back, or if it is invalid while both slots and all groups of a file read as zeros.
+Several unreadable sectors in the last synced group still lose the log, which is reported.
 
 **Test.** `synced_record_is_not_dropped_silently_after_a_power_loss_and_any_bad_sectors`. Four tests that crash at every file operation count the new fsyncs.

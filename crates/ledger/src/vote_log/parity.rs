@@ -18,6 +18,8 @@ use crate::checksum::{CHECKSUM_BYTES, append_checksum, verify_checksum};
 
 pub const SLOT_BYTES: usize = 2 * SECTOR_BYTES;
 pub const PARITY_AREA_BYTES: usize = 2 * SLOT_BYTES;
+/// The number of empty groups with which a file starts.
+pub const INITIAL_GROUP_COUNT: u64 = 2;
 
 type Sector = [u8; SECTOR_BYTES];
 
@@ -148,7 +150,7 @@ impl LastGroup {
         let slots = file.read_part(area)?;
         let groups = slots.chunks_exact(SLOT_BYTES).filter_map(GroupParity::decode);
         let group = groups.max_by_key(|it| it.number);
-        // The first group has the number 1, and the second uses the other slot.
+        // The first group has the number 1. Releases before 0.5.0 created the slots as zeros.
         let has_used_both = group.as_ref().is_some_and(|group| group.number > 1);
         let has_lost_slot = slots.chunks_exact(SLOT_BYTES).any(|slot| {
             GroupParity::decode(slot).is_none() && (has_used_both || slot.iter().any(|&it| it != 0))
@@ -187,6 +189,18 @@ impl LastGroup {
             _ => part,
         }
     }
+}
+
+/// Returns the parity area of a new file of `initial_length` bytes. Both slots are valid, so that a
+/// slot that later reads as zeros is known to be lost.
+pub fn encode_initial_area(initial_length: u64) -> Vec<u8> {
+    let (mut area, mut encoder) =
+        (vec![0; PARITY_AREA_BYTES], ParityEncoder::new(1, initial_length));
+    for _ in 0..INITIAL_GROUP_COUNT {
+        let (offset, slot) = encoder.finish_group();
+        area[offset as usize..][..slot.len()].copy_from_slice(&slot);
+    }
+    area
 }
 
 fn xor_bytes(target: &mut [u8], source: &[u8]) {

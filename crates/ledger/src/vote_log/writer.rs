@@ -9,7 +9,7 @@ use super::format::{
     END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SECTOR_BYTES,
     SyncMark,
 };
-use super::parity::{PARITY_AREA_BYTES, ParityEncoder};
+use super::parity::{INITIAL_GROUP_COUNT, PARITY_AREA_BYTES, ParityEncoder, encode_initial_area};
 use crate::{AppendFile, StorageKey};
 
 /// Appends are written without waiting for a sync once this many bytes are buffered.
@@ -48,13 +48,13 @@ impl<A: AppendFile> FileWriter<A> {
         }
     }
 
-    /// Durably writes a new file's `records` and its empty parity area.
+    /// Durably writes a new file's `records` and its parity area.
     pub fn initialize_file(&mut self, records: &[impl AsRef<[Bytes]>]) -> io::Result<()> {
         records.iter().try_for_each(|parts| self.append_record(parts.as_ref()))?;
         self.push_padding();
-        self.buffer.resize(self.buffer.len() + PARITY_AREA_BYTES, 0);
+        self.buffer.extend(encode_initial_area(self.header.initial_length));
         self.sync_buffer()?;
-        self.start_parity(0);
+        self.start_parity(INITIAL_GROUP_COUNT);
         Ok(())
     }
 

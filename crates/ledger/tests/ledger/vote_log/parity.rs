@@ -194,19 +194,11 @@ fn is_dropped_with_its_slot_and_mark(group_count: usize, byte: u8) -> bool {
 #[test]
 fn synced_record_is_not_dropped_silently_with_its_slot_and_the_mark() {
     for (group_count, byte) in itertools::iproduct!(1..6, [0xa5, 0]) {
-        let is_slot_unused_before = group_count <= 2 && byte == 0;
         assert!(
-            is_slot_unused_before || !is_dropped_with_its_slot_and_mark(group_count, byte),
+            !is_dropped_with_its_slot_and_mark(group_count, byte),
             "group {group_count}, filled with {byte}"
         );
     }
-}
-
-/// The files equal those of a power loss that tears the mark of the previous fsync.
-#[test]
-#[should_panic(expected = "the record is dropped")]
-fn first_groups_of_a_file_are_not_dropped_silently_if_their_slot_reverts_to_zeros() {
-    assert!(!is_dropped_with_its_slot_and_mark(2, 0), "the record is dropped");
 }
 
 #[test]
