@@ -7,14 +7,12 @@
 | False bytes without a valid receipt | No. Anyone can fabricate unsigned bytes, so such evidence could convict an honest validator | `test_a_lie_without_a_valid_receipt_is_flagged` |
 | About entries that nobody reads | No. Until a read there is no signed statement, and challenges cannot read a large ledger from each validator every 30 s | None: no lie is ever sent |
 | By a replica | With a new kind of evidence and conviction. A flag names a validator, and a replica has an auditor's key, which members can remove | None: no state could hold the expected flag |
-| An equivocation whose halves reach different validators | If validators exchanged every vote that they receive, which costs n times the vote traffic. A half that enters a certificate is compared already | `equivocation_whose_halves_reach_different_validators_is_flagged` |
-
-The last two are new features, and are not built.
+| An equivocation in a distant round, or among a flood of votes | No, see below. [K13c](bug-k13c-split-equivocations.md) flags the others | `equivocation_in_a_distant_round_is_flagged` |
 
 No bounded exchange finds every such equivocation. A faulty validator can send each honest one different votes, for any rounds and at the speed of its link,
 with one round in common. To find that round is to decide whether two sets are disjoint, which takes traffic in proportion to their size. With a limit on that
 traffic, the signer hides the conflict among further votes. Without one, it multiplies its own traffic by n on the honest control links.
-A filter for votes that differ from the receiver's own misses the case in which each half agrees with its receiver. The halves that remain
+The halves that remain
 undetected are in no two certificates, so they cannot fork the ledger.
 
 Two signed lies of validators remain too:

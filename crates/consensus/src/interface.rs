@@ -94,6 +94,8 @@ pub enum Event {
     DamageRepaired,
     /// A client or this validator's own reads found evidence (T2). The core verifies it.
     Evidence(Arc<Evidence>),
+    /// The same, if it names a validator set that this validator may have missed.
+    UndecidedEvidence(Arc<Evidence>),
     /// A challenge of a peer has ended (T4).
     ChallengeFinished {
         /// The peer's key. A challenge can outlast the validator set.

@@ -47,7 +47,7 @@ pub use kiravale_kernel::{
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use link::LinkEvent;
 pub use message::{
-    Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message, VotePlan,
+    Announcement, DamageReport, FetchItem, FlowReport, Heartbeat, Message, ReportedVote, VotePlan,
 };
 pub use record::{LogError, Record, StateRecord, create_replay_filter, decode_log};
 pub use recovery::{

@@ -6,11 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_kernel::{
     BftProposal, LogIdentity, OptimisticProposal, SignedHistory, Skip, SkipCertificate,
 };
-use kiravale_types::evidence::Evidence;
+use kiravale_types::evidence::{Evidence, Statement};
 use kiravale_types::{
-    AbortCertificate, BatchId, Block, CertifiedHead, Committee, Complaint, Digest, Epoch, Height,
-    Incarnation, LedgerMatch, PositionRange, Request, Signed, Timestamp, ValidatorIndex,
-    ValidatorSet, View, Vote, VoteCertificate,
+    AbortCertificate, BatchId, BatchSummary, Block, CertifiedHead, Committee, Complaint, Digest,
+    Epoch, Height, Incarnation, LedgerMatch, PositionRange, Request, Signed, Timestamp,
+    ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate,
 };
 
 use crate::dissemination::peers::SyncStage;
@@ -80,6 +80,21 @@ pub enum Message {
     SkipCertificate(Arc<SkipCertificate>),
     /// O4.
     VotePlan(Arc<VotePlan>),
+    /// T2: votes that the sender holds, and that lack the certified digest of their slot.
+    VoteReport(Vec<ReportedVote>),
+    /// T2: a vote that conflicts with one that the receiver has reported.
+    ConflictingVote(Signed<Vote>),
+    /// T2: a batch that the receiver has announced, and another one with its sequence number.
+    ConflictingBatch(BatchId, Box<Statement<BatchSummary>>),
+}
+
+/// T2: one vote of several validators, without their signatures.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReportedVote {
+    /// The statement.
+    pub vote: Vote,
+    /// The validators in whose name it has arrived.
+    pub signers: ValidatorSet,
 }
 
 /// O4: the sequencer's routes for the votes on its next proposal.

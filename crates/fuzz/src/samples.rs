@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use kiravale_consensus::{
     AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, LogIdentity, Message,
-    OptimisticProposal, SignedHistory, VotePlan,
+    OptimisticProposal, ReportedVote, SignedHistory, VotePlan,
 };
 use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
@@ -145,6 +145,12 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             collectors: vec![SIGNER; 4],
             commit_voters: [SIGNER].into_iter().collect(),
         })),
+        Message::VoteReport(vec![ReportedVote {
+            vote: certificate.body,
+            signers: [SIGNER].into_iter().collect(),
+        }]),
+        Message::ConflictingVote(sign_vote(VoteKind::Finalize)),
+        Message::ConflictingBatch(id, sign_batch(0, &[]).to_statement().into()),
         Message::Block(block.clone()),
         Message::Head(head.clone()),
         Message::Vote(sign_vote(VoteKind::Notarize)),

@@ -65,7 +65,9 @@ pub(crate) fn describe_event(event: &Event) -> Option<String> {
         Event::CaughtUp(head, _) => format!("  caught up to height {}", head.header.height),
         Event::LedgerChecked { height, .. } => format!("  checked ledger to height {height}"),
         Event::FreshHeadRequested => "  fresh head requested".to_owned(),
-        Event::Evidence(evidence) => format!("receives evidence: {}", evidence.get_kind()),
+        Event::Evidence(evidence) | Event::UndecidedEvidence(evidence) => {
+            format!("receives evidence: {}", evidence.get_kind())
+        }
         Event::LedgerCheckFailed
         | Event::SealedLogRotationRequested
         | Event::StopRequested

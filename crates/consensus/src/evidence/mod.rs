@@ -52,6 +52,8 @@ pub(crate) struct EvidencePool {
 pub(crate) enum EvidenceSource {
     /// This validator's observation, or its API, which has confirmed the validator set (T6).
     Local,
+    /// A challenge (T4) that has met a head of an unknown set.
+    Challenge,
     Peer(ValidatorIndex),
     VoteLog,
 }

@@ -3,6 +3,8 @@
 //! Votes are stored unverified, so the normal case costs one look-up. Signatures are verified only
 //! when one validator has two different signatures in one slot.
 
+mod reports;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,6 +18,10 @@ use crate::{Message, Parameters};
 
 /// How many rounds below the current one are kept. A nullification skips up to 128 views (B9).
 const PAST_ROUND_COUNT: u64 = 160;
+/// A slot that progress has left stays for this long after its first vote, for the peers' reports.
+const MIN_RETENTION: Duration = Duration::from_secs(5);
+/// With more slots, only those near the progress stay.
+const MAX_RETAINED_SLOT_COUNT: usize = 4096;
 /// The messages of one peer cause at most one comparison of signatures per this time, on average.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(30);
 const MAX_COMPARISON_BURST: u32 = 32;
@@ -27,8 +33,7 @@ type Progress = (Epoch, View, Height);
 
 #[derive(Default)]
 pub(crate) struct VoteHistory {
-    /// The first vote of each validator, per slot.
-    slots: BTreeMap<Slot, Vec<Option<(Digest, Signature)>>>,
+    slots: BTreeMap<Slot, SlotVotes>,
     /// Only votes near this validator's own progress are kept, so a peer cannot displace others.
     progress: Progress,
     /// The validators against which more evidence is useless.
@@ -37,13 +42,31 @@ pub(crate) struct VoteHistory {
     prune_length: usize,
     /// Per peer, the time up to which its comparisons have used their budget.
     budget_used_until: BTreeMap<ValidatorIndex, Duration>,
+    report_at: Duration,
+}
+
+struct SlotVotes {
+    created_at: Duration,
+    /// The first vote of each validator.
+    votes: Vec<Option<(Digest, Signature)>>,
+    /// The signers whose vote has been neither reported nor matched with the certified digest.
+    unreported: ValidatorSet,
+    /// When the first of those votes arrived.
+    unreported_since: Duration,
+    /// The signers that a peer has reported for this slot or for its excluded kind.
+    disputed: ValidatorSet,
+    /// In a slot of notarize votes, the head that this validator has seen notarized.
+    notarized_head: Option<Digest>,
 }
 
 impl VoteHistory {
-    pub fn update_progress(&mut self, progress: Progress, accused: ValidatorSet) {
+    pub fn update_progress(&mut self, progress: Progress, accused: ValidatorSet, now: Duration) {
         (self.progress, self.accused) = (progress, accused);
         if self.slots.len() >= self.prune_length {
-            self.slots.retain(|&slot, _| is_slot_near(slot, progress));
+            let has_room = self.slots.len() <= MAX_RETAINED_SLOT_COUNT;
+            self.slots.retain(|&slot, votes| {
+                is_slot_near(slot, progress) || (has_room && now < votes.created_at + MIN_RETENTION)
+            });
             self.prune_length = self.slots.len() + PAST_ROUND_COUNT as usize;
         }
     }
@@ -55,22 +78,26 @@ impl VoteHistory {
         from: ValidatorIndex,
         message: &Message,
     ) -> Vec<(ValidatorIndex, Offense)> {
-        let single = message.get_vote().map(|vote| (vote.signer, vote.signature));
-        let (vote, signatures) = match (message, message.get_vote()) {
+        let signed = match message {
+            Message::ConflictingVote(vote) => Some(vote),
+            _ => message.get_vote(),
+        };
+        let single = signed.map(|vote| (vote.signer, vote.signature));
+        let (vote, signatures) = match (message, signed) {
             (Message::Certificate(votes), _) => (votes.body, &votes.signatures[..]),
             (_, Some(vote)) => (vote.body, single.as_slice()),
             _ => return Vec::new(),
         };
         let mut offenses = Vec::new();
         let (slot, size) = ((vote.epoch, vote.round, vote.kind), env.get_committee().get_size());
-        if signatures.len() > size || !is_slot_near(slot, self.progress) {
+        if signatures.len() > size {
             return offenses;
         }
-        self.slots.entry(slot).or_insert_with(|| vec![None; size]);
+        self.open_slot(env, slot);
         for kind in vote.kind.get_excluded_kind().into_iter().chain([vote.kind]) {
             let Some(known_votes) = self.slots.get_mut(&(slot.0, slot.1, kind)) else { continue };
             for &(signer, signature) in signatures {
-                let Some(known) = known_votes.get_mut(signer.as_usize()) else { continue };
+                let Some(known) = known_votes.votes.get_mut(signer.as_usize()) else { continue };
                 let second = Signed { body: vote, signer, signature };
                 let first = known.map(|(digest, signature)| Signed {
                     body: Vote { kind, digest, ..vote },
@@ -92,12 +119,42 @@ impl VoteHistory {
                         ));
                     }
                 }
-                if kind == vote.kind {
-                    known.get_or_insert((vote.digest, signature));
+                if kind == vote.kind && known.is_none() {
+                    *known = Some((vote.digest, signature));
+                    if known_votes.unreported.is_empty() {
+                        known_votes.unreported_since = env.get_time();
+                    }
+                    known_votes.unreported.insert(signer);
                 }
             }
         }
         offenses
+    }
+
+    /// Returns whether `peer` may cause one more comparison of the signatures of `signer`.
+    pub fn try_start_comparison(
+        &mut self,
+        env: &Environment,
+        peer: ValidatorIndex,
+        signer: ValidatorIndex,
+    ) -> bool {
+        !self.accused.contains(signer)
+            && try_spend_budget(self.budget_used_until.entry(peer).or_default(), env)
+    }
+
+    /// Returns the votes of `slot`, which it creates only near this validator's progress.
+    fn open_slot(&mut self, env: &Environment, slot: Slot) -> Option<&mut SlotVotes> {
+        if !is_slot_near(slot, self.progress) {
+            return self.slots.get_mut(&slot);
+        }
+        Some(self.slots.entry(slot).or_insert_with(|| SlotVotes {
+            created_at: env.get_time(),
+            votes: vec![None; env.get_committee().get_size()],
+            unreported: ValidatorSet::default(),
+            unreported_since: Duration::ZERO,
+            disputed: ValidatorSet::default(),
+            notarized_head: None,
+        }))
     }
 }
 

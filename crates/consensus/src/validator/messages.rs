@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use kiravale_kernel::Verified;
+use kiravale_types::evidence::Offense;
 use kiravale_types::{
     Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, ValidatorSet,
 };
@@ -12,7 +13,7 @@ use super::Validator;
 use crate::dissemination::fetcher::MAX_FETCH_ITEM_COUNT;
 use crate::evidence::EvidenceSource;
 use crate::instance::Context;
-use crate::{FetchItem, Message, RelayHeader};
+use crate::{Announcement, FetchItem, Message, Recipient, RelayHeader};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
@@ -34,7 +35,15 @@ impl Validator {
                 }
             }
             Message::Announcements(announcements) => {
-                for announcement in announcements {
+                for announcement @ Announcement { id, .. } in announcements {
+                    // T2: neither validator fetches a batch that only the other one holds.
+                    if lanes.get_batch(&id).is_none()
+                        && let Some(held) = lanes.iter_conflicting_batches(&id).next()
+                        && self.vote_history.try_start_comparison(env, from, id.owner)
+                    {
+                        let message = Message::ConflictingBatch(id, held.to_statement().into());
+                        env.send(Recipient::One(from), message);
+                    }
                     lanes.handle_announcement(env, from, announcement);
                 }
             }
@@ -62,6 +71,16 @@ impl Validator {
             _ if env.peers.is_ignored(from) => {}
             Message::Evidence(received) => {
                 evidence.insert(env, chain.get_committed(), received, EvidenceSource::Peer(from))
+            }
+            Message::VoteReport(report) => self.vote_history.handle_report(env, from, &report),
+            Message::ConflictingVote(_) => {}
+            Message::ConflictingBatch(id, other) => {
+                if let Some(held) = lanes.get_batch(&id)
+                    && self.vote_history.try_start_comparison(env, from, id.owner)
+                {
+                    let offense = Offense::ConflictingBatches([held.to_statement(), *other]);
+                    evidence.insert_offense(env, chain.get_committed(), id.owner, offense);
+                }
             }
             Message::Block(block) => self.handle_block(from, &block),
             Message::Head(head) => self.handle_head(from, &head),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use kiravale_client::{Client, ClientConfig, Consortium, Error, ReadObserver};
-use kiravale_consensus::{Phase, Status};
+use kiravale_consensus::{Event, Phase, Status};
 use kiravale_types::evidence::Evidence;
 use kiravale_types::{Committee, Position, SecretKey, ValidatorIndex, ValidatorSet};
 use rand::seq::SliceRandom;
@@ -128,9 +128,10 @@ impl Challenger {
 }
 
 impl ReadObserver for EvidenceForwarder {
-    fn observe_evidence(&self, validator: ValidatorIndex, evidence: &Evidence, _is_proven: bool) {
+    fn observe_evidence(&self, validator: ValidatorIndex, evidence: &Evidence, is_proven: bool) {
         if !self.0.get_status().peers.get(validator.as_usize()).is_some_and(|it| it.is_flagged) {
-            self.0.submit_evidence(evidence.clone());
+            let create_event = if is_proven { Event::Evidence } else { Event::UndecidedEvidence };
+            self.0.push_event(create_event(Arc::new(evidence.clone())));
         }
     }
 }
@@ -151,9 +152,22 @@ fn draw_range(status: &Status) -> Option<Range<u64>> {
 
 #[cfg(test)]
 mod tests {
-    use kiravale_types::Height;
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::{Epoch, Height};
 
     use super::*;
+
+    #[test]
+    fn evidence_that_the_reader_cannot_judge_reaches_the_core_as_undecided() {
+        let (accused, core) = (ValidatorIndex(1), CoreHandle::new(Status::default()));
+        let evidence = TestConsortium::new(4, 0).sign_conflicting_votes(accused, Epoch(0));
+        for is_proven in [true, false] {
+            EvidenceForwarder(core.clone()).observe_evidence(accused, &evidence, is_proven);
+        }
+        let queued = core.inbox.take_all(Some(std::time::Instant::now())).unwrap();
+        let events = Vec::from_iter(queued.into_iter().map(|it| it.event));
+        assert!(matches!(events[..], [Event::Evidence(_), Event::UndecidedEvidence(_)]));
+    }
 
     #[test]
     fn a_validator_that_is_behind_draws_no_range() {

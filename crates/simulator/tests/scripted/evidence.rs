@@ -2,6 +2,7 @@
 
 mod durability;
 mod switching_back;
+mod vote_reports;
 
 use std::sync::Arc;
 use std::time::Duration;

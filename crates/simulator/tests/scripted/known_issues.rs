@@ -34,14 +34,16 @@ fn edit_after_the_last_read_prevents_the_seal() {
     });
 }
 
+/// A faulty validator can sign votes for any number of rounds, and a validator keeps a bounded number.
 #[test]
 #[should_panic(expected = "the equivocation is not flagged within 30 s")]
-fn equivocation_whose_halves_reach_different_validators_is_flagged() {
+fn equivocation_in_a_distant_round_is_flagged() {
     run_optimistic(|script| {
         let [a, b, z, _] = script.assign_roles();
         let epoch = script.read_state(z).epoch;
         for (destination, byte) in [(a, 1), (b, 2)] {
-            let vote = Vote { kind: VoteKind::Accept, epoch, round: 2, digest: Digest([byte; 32]) };
+            let (round, digest) = (1_000_000, Digest([byte; 32]));
+            let vote = Vote { kind: VoteKind::Accept, epoch, round, digest };
             let message = Message::Vote(script.sign(z, vote));
             script.inject_message(z, &[destination], message);
         }

@@ -75,6 +75,14 @@ fn evidence_at_one_validator_commits_after_a_power_loss_on_all() {
 
 /// Node 0 misses a set change, and node 1 sends it a correct receipt of the next set as evidence.
 fn accuse_at_lagging_node(script: &mut Script) -> Outcome {
+    pass_undecided_evidence(script, |it| Event::Message(ValidatorIndex(1), Message::Evidence(it)))
+}
+
+/// Node 0 misses a set change, and gets such a receipt in the event that `create_event` returns.
+fn pass_undecided_evidence(
+    script: &mut Script,
+    create_event: fn(Arc<Evidence>) -> Event,
+) -> Outcome {
     let (others, action) = ([1, 2, 3], script.prepare_rotation(1));
     script.partition_nodes(&[0], &others);
     pass_action(script, action, &others)?;
@@ -90,7 +98,7 @@ fn accuse_at_lagging_node(script: &mut Script) -> Outcome {
     let key = &consortium.validator_keys[ACCUSED.as_usize()];
     let receipt = receipt.sign(committee.get_ledger_id(), key);
     let evidence = Arc::new(Evidence::from_false_read(committee, receipt.into(), None));
-    script.push_event(0, Event::Message(ValidatorIndex(1), Message::Evidence(evidence)));
+    script.push_event(0, create_event(evidence));
     script.run_for_ms(100)?;
     assert_eq!(script.count_branch("evidence_accepted"), 1);
     Ok(())
@@ -113,6 +121,17 @@ fn accusation_that_the_next_set_refutes_is_dropped() {
 fn undecided_accusation_displaces_no_proven_evidence() {
     run_bft(|script| {
         accuse_at_lagging_node(script)?;
+        submit_evidence(script, 0, Epoch(0))?;
+        script.heal_nodes(&[0, 1, 2, 3])?;
+        wait_for_set(script, &[0], 1)?;
+        wait_for_conviction(script)
+    });
+}
+
+#[test]
+fn undecided_evidence_of_a_challenge_displaces_no_proven_evidence() {
+    run_bft(|script| {
+        pass_undecided_evidence(script, Event::UndecidedEvidence)?;
         submit_evidence(script, 0, Epoch(0))?;
         script.heal_nodes(&[0, 1, 2, 3])?;
         wait_for_set(script, &[0], 1)?;
