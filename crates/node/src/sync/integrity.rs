@@ -41,6 +41,8 @@ const MIN_SCRUB_BYTES_PER_S: f64 = 4e6;
 const PROGRESS_INTERVAL_BYTES: u64 = 256 << 20;
 /// The time between two measurements of the ledger's growth. A scrape must not wait for the disk.
 const GROWTH_INTERVAL: Duration = Duration::from_secs(10);
+/// S1: a re-read is repeated after this long without a check, or after its own duration if that is longer.
+const MAX_CHECK_PAUSE: Duration = Duration::from_secs(15);
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the two threads share.
@@ -77,8 +79,26 @@ pub struct IntegrityState {
 struct Reread {
     number: u64,
     report: CheckReport,
-    /// A later check repeats the re-read, so that a Match rests on as recent a read as is cheap.
-    expires_at: Instant,
+    lifetime: RereadLifetime,
+}
+
+/// Decides when a check repeats the re-read, so that a Match rests on a recent one.
+#[derive(Clone, Copy)]
+struct RereadLifetime {
+    duration: Duration,
+    finished_at: Instant,
+    /// The end of the re-read or of its last extension.
+    extended_at: Instant,
+}
+
+impl RereadLifetime {
+    /// The core requests a check every 2 s while a seal is possible. After a longer pause, as during a
+    /// peer's outage, all validators repeat their re-reads at the same time. Otherwise a seal needs a
+    /// recent Match of all at once, so their repetitions may together take only half of the time.
+    fn is_reusable(&self, validator_count: usize, now: Instant) -> bool {
+        now < self.extended_at + self.duration.max(MAX_CHECK_PAUSE)
+            && now < self.finished_at + 2 * validator_count as u32 * self.duration
+    }
 }
 
 /// Damage that the core knows of. Dropping the last one tells it that none is left.
@@ -188,11 +208,14 @@ impl IntegrityContext {
         last: Option<Reread>,
     ) -> Result<Option<Reread>, ScanError> {
         let (number, started_at) = (request.reread_number, Instant::now());
-        if let Some(last) =
-            last.filter(|last| last.number == number && started_at < last.expires_at)
+        let validator_count = self.reader.get_committee().get_size();
+        if let Some(last) = last
+            && last.number == number
+            && last.lifetime.is_reusable(validator_count, started_at)
         {
             let report = self.create_checker(f64::INFINITY).check_ledger(Some(&last.report))?;
-            return Ok(report.map(|report| Reread { report, ..last }));
+            let lifetime = RereadLifetime { extended_at: Instant::now(), ..last.lifetime };
+            return Ok(report.map(|report| Reread { number, report, lifetime }));
         }
         self.check_vote_log(generation)?;
         let Some(report) = self.check_files(f64::INFINITY)? else { return Ok(None) };
@@ -200,11 +223,9 @@ impl IntegrityContext {
         if last.is_none_or(|last| last.number != number) {
             tracing::info!(%height, read_bytes, ?duration, "the stored ledger is intact");
         }
-        // A seal needs a recent Match of all validators at once, so their repeated re-reads may
-        // together take only half of the time.
-        let expires_at =
-            Instant::now() + 2 * self.reader.get_committee().get_size() as u32 * duration;
-        Ok(Some(Reread { number, report, expires_at }))
+        let finished_at = started_at + duration;
+        let lifetime = RereadLifetime { duration, finished_at, extended_at: finished_at };
+        Ok(Some(Reread { number, report, lifetime }))
     }
 
     fn check_files(&self, bytes_per_s: f64) -> Result<Option<CheckReport>, ScanError> {
@@ -458,6 +479,18 @@ mod tests {
         core.discard_events();
         checks.close();
         assert_eq!(take_check_request(&checks, &core), None);
+    }
+
+    #[test]
+    fn reread_is_reused_only_while_checks_extend_it() {
+        let (finished_at, duration) = (Instant::now(), Duration::from_secs(50));
+        let is_reusable = |extended_s, now_s| {
+            let [extended_at, now] =
+                [extended_s, now_s].map(|it| finished_at + Duration::from_secs(it));
+            RereadLifetime { duration, finished_at, extended_at }.is_reusable(31, now)
+        };
+        assert!(is_reusable(0, 49) && is_reusable(3000, 3002));
+        assert!(!is_reusable(0, 50) && !is_reusable(1000, 1800) && !is_reusable(3099, 3101));
     }
 
     #[test]
