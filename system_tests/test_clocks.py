@@ -65,6 +65,21 @@ def test_a_step_on_a_quorum_leaves_ledger_time_right_across_restarts(
     assert cluster.measure_ledger_time_lead_s() < 5
 
 
+def test_a_step_stays_held_back_while_the_validators_reboot_in_turn(cluster: Cluster) -> None:
+    for validator in range(4):
+        cluster.inject_faults(validator, clock_offset_ms=3_600_000)
+    for validator in range(4):
+        cluster.processes[validator].close()
+        cluster.run_script(
+            f"cd {cluster.get_data_directory(validator)}\n"
+            """jq '.boot_id = "earlier"' clock.json > earlier; mv earlier clock.json"""
+        )
+        process = cluster.run_validator(validator)
+        cluster.metrics_address = cluster.processes[validator].enter_context(process)[1]
+        wait_until(lambda: "clock_held_step_seconds 3" in cluster.fetch_endpoint("/metrics"))
+    assert cluster.measure_ledger_time_lead_s() < 5
+
+
 def test_corrected_clocks_apply_once_f_plus_one_validators_have_them(cluster: Cluster) -> None:
     for validator in range(4):
         cluster.inject_faults(validator, clock_offset_ms=-360_000)

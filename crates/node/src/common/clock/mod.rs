@@ -2,7 +2,8 @@
 //!
 //! Ledger time never decreases, so one block with a timestamp in the future would expire every
 //! request until then. A large forward step therefore applies at once only up to the time that f + 1
-//! validators have, and beyond it slowly. The state outlives a restart, but not a reboot.
+//! validators have, and beyond it slowly. The state outlives a restart. After a reboot the system clock
+//! applies, unless a quorum of validators has an earlier time.
 
 mod step_filter;
 
@@ -85,7 +86,8 @@ impl ClockReading {
 
 impl WallClock {
     /// Continues the clock of `data_directory`. Without one from this boot that one of `keys`
-    /// authenticates, it trusts the system clock.
+    /// authenticates, it starts from the system clock: provisionally if there is a file, whose deletion is
+    /// an operator's confirmation.
     pub(crate) fn load(
         data_directory: &Path,
         keys: &[StorageKey],
@@ -103,7 +105,11 @@ impl WallClock {
         let path = data_directory.join(FILE_NAME);
         *clock.filter.lock() = match keys.iter().find_map(|key| load_filter(&path, key)) {
             Some(filter) => filter.resume_at(boot_ms),
-            None => StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms),
+            None => {
+                let mut filter = StepFilter::new(system_time.0 as i64 - boot_ms, boot_ms);
+                filter.is_provisional = path.exists();
+                filter
+            }
         };
         clock
     }
@@ -150,7 +156,7 @@ impl WallClock {
             if !std::mem::replace(&mut was_held, !step.is_zero()) && was_held {
                 tracing::warn!(?step, "holding back a step of the system clock; {STEP_ADVICE}");
             }
-            if was_held {
+            if was_held || filter.is_provisional {
                 self.confirm_step(&client).await;
             }
             sleep(CHECK_INTERVAL).await;
@@ -170,8 +176,13 @@ impl WallClock {
         let mut origins_ms: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
         origins_ms.sort_unstable();
         let system_origin_ms = system_time.0 as i64 - boot_ms;
+        let mut filter = self.filter.lock();
+        let was_held = filter.origin_ms.saturating_add(MAX_STEP_MS) < system_origin_ms;
+        let thresholds = (committee.get_quorum(), committee.get_weak_quorum());
+        filter.judge_boot_origin(&origins_ms, thresholds, boot_ms);
         if let Some(&confirmed_ms) = origins_ms.iter().nth_back(committee.get_fault_limit())
-            && self.filter.lock().confirm_origin(confirmed_ms, system_origin_ms)
+            && filter.confirm_origin(confirmed_ms, system_origin_ms)
+            && was_held
         {
             tracing::info!("other validators confirmed the step of the system clock");
         }
@@ -233,9 +244,10 @@ fn load_filter(path: &Path, key: &StorageKey) -> Option<StepFilter> {
     (ClockFile::new(file.filter, key).ok()? == file).then_some(file.filter)
 }
 
-/// Writes `filter` unless the file at `path` is valid and has nearly its origin.
+/// Writes `filter` unless the file at `path` is valid, has nearly its origin, and is as provisional.
 fn store_filter(disk: &Disk, path: &Path, filter: StepFilter, key: &StorageKey) -> io::Result<()> {
-    let change_ms = load_filter(path, key).map(|it| it.origin_ms.abs_diff(filter.origin_ms));
+    let stored = load_filter(path, key).filter(|it| it.is_provisional == filter.is_provisional);
+    let change_ms = stored.map(|it| it.origin_ms.abs_diff(filter.origin_ms));
     if change_ms.is_some_and(|change_ms| change_ms <= MAX_UNSTORED_CHANGE_MS) {
         return Ok(());
     }

@@ -18,12 +18,20 @@ pub(super) struct StepFilter {
     max_origin_ms: i64,
     /// The boot clock's time up to which the slew is included in `origin_ms`.
     slewed_until_ms: i64,
+    /// Whether the origin is that of a boot, which the validators have neither confirmed nor refuted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
 }
 
 impl StepFilter {
     /// Returns a filter that trusts the system clock's present origin.
     pub fn new(origin_ms: i64, boot_ms: i64) -> Self {
-        Self { origin_ms, max_origin_ms: origin_ms, slewed_until_ms: boot_ms }
+        Self {
+            origin_ms,
+            max_origin_ms: origin_ms,
+            slewed_until_ms: boot_ms,
+            is_provisional: false,
+        }
     }
 
     /// Moves `origin_ms` toward `system_origin_ms`, which was read at `boot_ms`.
@@ -46,6 +54,22 @@ impl StepFilter {
         self.origin_ms = self.origin_ms.max(origin_ms);
         self.max_origin_ms = self.max_origin_ms.max(self.origin_ms);
         is_confirmed
+    }
+
+    /// Decides on a provisional origin, given the ascending `origins_ms` of the validators that have answered.
+    /// It holds back a lead over a `quorum`, which has an honest validator. f + 1 that have the origin confirm it.
+    pub fn judge_boot_origin(
+        &mut self,
+        origins_ms: &[i64],
+        (quorum, weak_quorum): (usize, usize),
+        boot_ms: i64,
+    ) {
+        let earlier_count =
+            origins_ms.partition_point(|&it| it.saturating_add(MAX_STEP_MS) < self.origin_ms);
+        if self.is_provisional && earlier_count >= quorum {
+            *self = Self::new(origins_ms[quorum - 1], boot_ms);
+        }
+        self.is_provisional &= origins_ms.len() - earlier_count < weak_quorum;
     }
 
     /// Continues in a new process. Nobody saw the clock meanwhile, so that time earns no slew.
@@ -87,6 +111,19 @@ mod tests {
     fn small_and_backward_steps_and_their_reversal_apply_at_once() {
         let phases = [(4_000, 40), (-HOUR_MS, HOUR_MS), (HOUR_MS, 40), (0, 40)];
         assert_eq!(filter_origins(phases), [4_000, -HOUR_MS, -HOUR_MS, 0]);
+    }
+
+    #[test]
+    fn origin_of_a_boot_is_held_back_only_if_a_quorum_is_earlier() {
+        let judge_origin = |origins_ms: &[i64]| {
+            let mut filter = StepFilter { is_provisional: true, ..StepFilter::new(HOUR_MS, 0) };
+            filter.judge_boot_origin(origins_ms, (3, 2), 0);
+            filter.update_origin(HOUR_MS, 0);
+            (filter.origin_ms, filter.is_provisional)
+        };
+        assert_eq!(judge_origin(&[-HOUR_MS, 0, 7, HOUR_MS]), (7, false));
+        assert_eq!(judge_origin(&[0, 0, HOUR_MS]), (HOUR_MS, true));
+        assert_eq!(judge_origin(&[0, 0, HOUR_MS - MAX_STEP_MS, HOUR_MS]), (HOUR_MS, false));
     }
 
     #[test]
