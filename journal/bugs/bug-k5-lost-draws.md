@@ -35,7 +35,7 @@ until three collection times after the abort.
 | The longer collection, counted from the own proposal | 5 | 20 | 1 | 3.61 |
 | **Kept:** counted from the abort | 0 | 22 | 2 | 3.40 |
 
-**Open.** Those two seeds have two and three lost draws. With `relayed_chains_with_full_pipeline`, another draw followed an honest lowest output
+**After those rules.** Those two seeds have two and three lost draws. With `relayed_chains_with_full_pipeline`, another draw followed an honest lowest output
 during the longest wait in 1 of 16 seeds, which we did not trace. Colluders that order one batch of most lanes, or split the vote, avoid the rule on omitted lanes. Two lost draws then still exceed 5 s, with probability
 (f / n)² = 10% per attempt, or (f / q)² = 23% with starved voters. No rule makes 5 s certain: a deterministic protocol needs f + 1 rounds in the
 worst case, and a randomized one has a geometric tail.
@@ -48,5 +48,26 @@ sends heartbeats and no proposal delays the first draw after an abort. With `los
 waits rose from 2.4 to 3.0 s and their maximum from 5.7 to 6.3 s. The same two seeds exceed 5 s. With seven validators and `starved_voters`
 the maximum rose from 4.4 to 4.7 s.
 
-**Tests.** `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws` and `starved_voters_commit_the_block_of_an_honest_winner` pass.
-So does `late_proposal_of_a_starved_voter_does_not_split_the_vote`, whose three seeds failed before. `consecutive_lost_draws_cause_no_stall` is expected to fail.
+## Winners that omit batches (fixed)
+
+Traces of `lost_draws` showed no pause of commits above 1.9 s after a lost draw. Each colluding winner committed blocks, omitted up to f lanes for a deadline, and the next one omitted
+the same lanes. Voters now also pass over a proposal that omits any batch that was pending for a whole deadline (B6).
+
+| Age from which a batch is required | `lost_draws`, 31 validators, 48 seeds: over 5 s, longest wait | `starved_voters`, 16 validators, 60 seeds: over 4.5 s, mean |
+|---|---|---|
+| No rule | 2, 6.1 s | 8, 3.44 s |
+| 1.5 deadlines | Not run | 8, 3.44 s |
+| **One deadline** | 0, 3.9 s | 1, 3.23 s |
+| Half a deadline | Not run | 1, 3.23 s |
+
+F5 already assumes that an honest leader gets a pending batch within one deadline. The rule does not apply after a failed open view, so that voters
+who disagree on what is pending still converge. It requires only 512 KiB / f of a lane: colluders could lower an honest proposer's own limit with a new incarnation.
+
+**Cost.** By reading, colluders that keep a batch from f honest validators for a whole deadline can make the draw of such a validator fail, once. No strategy in CI does.
+
+## Winners that split the vote (open)
+
+`late_proposals` sends the colluders' proposals to f voters just before the collection ends. Commits then pause for 2.9 s, and 1.0 s more for each lost draw.
+
+**Tests.** `consecutive_lost_draws_cause_no_stall` was the expected failure, and passes. So do `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws`,
+`starved_voters_commit_the_block_of_an_honest_winner` and `late_proposal_of_a_starved_voter_does_not_split_the_vote`. `consecutive_split_draws_cause_no_stall` is expected to fail.

@@ -131,7 +131,7 @@ impl Bft {
                 Ok(_) if self.is_outvoted(&context.env, &proposal) => {
                     excluded.insert(proposal.vote.signer);
                 }
-                Ok((_, built)) if self.is_omitting_most_lanes(context, &proposal, &built) => {
+                Ok((_, built)) if self.is_censoring(context, &proposal, &built) => {
                     excluded.insert(proposal.vote.signer);
                 }
                 Ok(valid) if is_collected => {
@@ -163,15 +163,10 @@ impl Bft {
         votes.count_votes(&vote) < threshold && votes.get_leading_count(vote.round) >= threshold
     }
 
-    /// B6: returns whether `proposal` leaves out most lanes that had been pending for half a deadline
-    /// when the view began, and has no honest vote. `built` is the state at its head.
-    fn is_omitting_most_lanes(
-        &self,
-        context: &Context,
-        proposal: &BftProposal,
-        built: &ChainState,
-    ) -> bool {
-        let Context { env, lanes, .. } = context;
+    /// B6: returns whether `proposal` leaves out what an honest proposer holds, and has no honest vote.
+    /// `built` is the state at its head.
+    fn is_censoring(&self, context: &Context, proposal: &BftProposal, built: &ChainState) -> bool {
+        let Context { env, lanes, chain, evidence, .. } = context;
         let vote = Vote { kind: VoteKind::Notarize, digest: proposal.head, ..proposal.vote.body };
         // Voters may disagree on what is pending, so the rule does not apply after a failed open view.
         if self.timeouts.has_open_view_failed()
@@ -180,11 +175,27 @@ impl Bft {
         {
             return false;
         }
-        let time = self.current.leading_since.saturating_sub(env.timing.commit_timeout / 2);
-        let tips = get_tips(proposal);
-        // Faulty owners can hide f lanes from an honest proposer.
-        lanes.count_omitted_lanes(&built.cut, tips, time)
-            > tips.len().max(env.get_committee().get_fault_limit())
+        let get_time = |age| self.current.leading_since.saturating_sub(age);
+        let (tips, deadline) = (get_tips(proposal), env.timing.commit_timeout);
+        // Faulty owners can hide f lanes from an honest proposer, but not for a whole deadline (F5).
+        let is_omitting_most_lanes =
+            lanes.count_omitted_lanes(&built.cut, tips, get_time(deadline / 2))
+                > tips.len().max(env.get_committee().get_fault_limit());
+        // An honest proposer may follow another fork of an equivocating owner.
+        let accused = evidence.get_accused().union(chain.get_committed().get_flagged());
+        let owners =
+            ValidatorSet::from_iter(env.get_committee().iter_validators()).difference(accused);
+        let parent_head =
+            proposal.block.as_ref().map_or(proposal.head, |block| block.header.parent);
+        is_omitting_most_lanes
+            || chain.tree.get_state(&parent_head).is_some_and(|parent| {
+                lanes.is_pending_batch_omitted(
+                    env,
+                    (parent, &built.cut),
+                    owners,
+                    get_time(deadline),
+                )
+            })
     }
 
     /// Ignores an early proposal (B9) on a view that has been nullified instead of notarized.

@@ -101,7 +101,16 @@ fn colluders_that_fill_a_downlink_cause_no_stall() {
     assert_no_stall(&run_strategy(workload, "downlink_flood", 1));
 }
 
-/// `consecutive_lost_draws_cause_no_stall` has the other seeds.
+/// In these seeds colluders win the first two draws, and each of them omits the same lanes.
+#[test]
+fn consecutive_lost_draws_cause_no_stall() {
+    let reports =
+        [28, 32, 35].map(|it| run_strategy(read_workload("search/world"), "lost_draws", it));
+    reports.iter().for_each(assert_no_stall);
+    assert!(reports.iter().any(|report| report.count_lost_draws() >= 2));
+}
+
+/// The previous test has seeds with more lost draws.
 #[test]
 fn fewer_than_two_lost_draws_cause_no_stall() {
     let mut checked_count = 0;

@@ -3,25 +3,36 @@
 //! A change of timing changes which seeds fail, so a test runs several and ends at the first failure.
 
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
-use kiravale_simulator::load::LoadReport;
+use kiravale_simulator::load::LoadSettings;
 
 use crate::coalitions::run_strategy;
-use crate::read_workload;
+use crate::{read_workload, replace_load, run_to_completion};
 
-const MAX_WAIT_MS: f64 = COMMIT_RESUME_TIMEOUT.as_millis() as f64;
-
+/// K5.
 #[test]
-#[should_panic(expected = "an honest request waits over 5 s")]
-fn consecutive_lost_draws_cause_no_stall() {
-    for seed in [28, 32].into_iter().chain(1..=100) {
-        let report = run_strategy(read_workload("search/world"), "lost_draws", seed);
-        if report.count_lost_draws() >= 2 {
-            assert_bounded_wait(&report);
-        }
+#[should_panic(expected = "commits pause for over 5 s")]
+fn consecutive_split_draws_cause_no_stall() {
+    for seed in [3, 6].into_iter().chain(1..=100) {
+        let report = run_strategy(read_workload("search/sixteen"), "late_proposals", seed);
+        let gap_s = report.total.max_commit_gap_s;
+        assert!(
+            gap_s <= COMMIT_RESUME_TIMEOUT.as_secs_f64(),
+            "commits pause for over 5 s: {gap_s} s"
+        );
     }
 }
 
-fn assert_bounded_wait(report: &LoadReport) {
-    let wait_ms = report.total.latencies.max_ms;
-    assert!(wait_ms <= MAX_WAIT_MS, "an honest request waits over 5 s: {wait_ms} ms");
+/// K10. The load takes about 70% of the capacity, so the backlog alone needs over 5 s.
+#[test]
+#[should_panic(expected = "a request that follows the outage waits over 5 s")]
+fn requests_after_a_long_outage_commit_within_5_s() {
+    let mut workload = replace_load(read_workload("link_overload"), &[(19, 8000)]);
+    let outage = "at_s = 1\nkind = 'crash'\ntarget = ['all']\nduration_s = 16";
+    workload.faults.push(toml::from_str(outage).unwrap());
+    let report = run_to_completion(&workload, &LoadSettings::default(), None);
+    let wait_ms = report.timeline[18].latencies.max_ms;
+    assert!(
+        wait_ms <= COMMIT_RESUME_TIMEOUT.as_millis() as f64,
+        "a request that follows the outage waits over 5 s: {wait_ms} ms"
+    );
 }

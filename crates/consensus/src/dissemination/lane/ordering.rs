@@ -74,7 +74,7 @@ impl Lanes {
         let committee = env.get_committee();
         let Reverse(byte_count) =
             select_lowest(tips.map(count_bytes), committee.get_weak_quorum()).unwrap_or_default();
-        byte_count.max(MAX_BATCH_BYTES / committee.get_fault_limit())
+        byte_count.max(get_min_lane_limit(env))
     }
 
     /// O1, F6: selects the batches that a quorum of active voters holds, and a limited amount that
@@ -251,6 +251,27 @@ impl Lanes {
         pending_tips.filter(|tip| tip.since <= time && !has_tip(tip.id.owner)).count()
     }
 
+    /// B6: returns whether `cut`, of a block on `parent`, lacks a batch of `owners` that was pending at
+    /// `time`. It counts only what [`Lanes::select_available_tips`] selects at the lowest limit per lane.
+    pub fn is_pending_batch_omitted(
+        &self,
+        env: &Environment,
+        (parent, cut): (&ChainState, &Cut),
+        owners: ValidatorSet,
+        time: Duration,
+    ) -> bool {
+        let max_bytes = get_min_lane_limit(env).min(env.config.lane_quota_bytes);
+        let select_required_tip = |owner: ValidatorIndex| {
+            let lane = &self.lanes[owner.as_usize()];
+            let last_id = lane.pending_tips.iter().take_while(|tip| tip.since <= time).last()?.id;
+            lane.select_tip(parent, owner, (max_bytes, MAX_CHAIN_LENGTH), |slot| {
+                slot.is_available(env.get_committee().get_quorum())
+                    && slot.batch.as_ref().is_some_and(|batch| *batch.get_id() <= last_id)
+            })
+        };
+        owners.iter().filter_map(select_required_tip).any(|tip| cut.is_below(&tip))
+    }
+
     /// Iterates over each lane's first pending tip for which `is_ordered` is false.
     fn iter_oldest_pending_tips(
         &self,
@@ -307,6 +328,11 @@ impl Lanes {
             })
             .collect()
     }
+}
+
+/// B6: returns how many bytes of each lane an open view's block can always hold.
+fn get_min_lane_limit(env: &Environment) -> usize {
+    MAX_BATCH_BYTES / env.get_committee().get_fault_limit()
 }
 
 /// F6: returns how long voters get to fetch an available batch of a late lane before it is ordered.
