@@ -103,7 +103,6 @@ def require_set_number(devnet: Devnet, set_number: int) -> None:
             time.sleep(0.1)
 
 
-@mark_open_bug("K63")
 def test_a_moved_validator_learns_that_all_peers_have_moved(new_devnet: Devnet) -> None:
     new_devnet.stop_devnet_validator(3)
     with ExitStack() as stack:
@@ -112,7 +111,6 @@ def test_a_moved_validator_learns_that_all_peers_have_moved(new_devnet: Devnet) 
         require_set_number(new_devnet, 4)
 
 
-@mark_open_bug("K229")
 def test_a_rotated_validator_with_empty_disks_needs_no_listen_address(new_devnet: Devnet) -> None:
     rotate_last_key(new_devnet)
     new_devnet.wait_until_voting(3)

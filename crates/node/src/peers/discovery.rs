@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_PAUSE: Duration = Duration::from_secs(8);
 /// Peers in the same set normally connect within this time, and are then not polled.
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(500);
+/// A member can move any number of times, and each former address costs a dial per poll.
+const MAX_FORMER_ADDRESS_COUNT: usize = 4;
 
 /// Finds the successors of one validator set.
 pub(crate) struct SetDiscovery {
@@ -38,11 +40,13 @@ pub(crate) struct SetDiscovery {
 
 /// A way to reach a peer. Each is tried independently, because any may be the only one that works.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Route {
+enum Route<'a> {
     Api,
     /// After a rotation that this validator missed, peers accept only its next key.
     ApiWithNextKey,
     PeerPort,
+    /// A peer that missed its own move still listens on the address that an earlier set gives it.
+    FormerPeerPort(&'a str),
 }
 
 impl SetDiscovery {
@@ -99,7 +103,8 @@ impl SetDiscovery {
             }
             self.exchange.set_next_key(next_key.clone());
             for peer in peers {
-                for route in [Route::Api, Route::ApiWithNextKey, Route::PeerPort] {
+                let routes = [Route::Api, Route::ApiWithNextKey, Route::PeerPort];
+                for route in routes.into_iter().chain(self.list_former_routes(peer)) {
                     if pending_routes.insert((peer, route)) {
                         let poll = self.poll_peer(peer, route, next_key.clone());
                         polls.push(poll.map(move |result| {
@@ -124,7 +129,7 @@ impl SetDiscovery {
     async fn poll_peer(
         &self,
         peer: ValidatorIndex,
-        route: Route,
+        route: Route<'_>,
         next_key: Option<SecretKey>,
     ) -> Result<()> {
         match (route, next_key) {
@@ -133,14 +138,40 @@ impl SetDiscovery {
                 let client = create_client(self.client.get_consortium().clone(), &key)?;
                 client.select_validator(peer).fetch_set_changes().await?;
             }
-            (Route::PeerPort, _) if !self.config.is_replica => {
+            (Route::ApiWithNextKey, None) => {}
+            (Route::PeerPort, _) => {
                 let descriptor = &self.committee.get_validators()[peer.as_usize()].validator;
-                self.exchange.dial_peer(&descriptor.peer_address).await?;
-                sleep(EXCHANGE_PAUSE).await;
+                self.exchange_sets(&descriptor.peer_address).await?;
             }
-            (Route::ApiWithNextKey | Route::PeerPort, _) => {}
+            (Route::FormerPeerPort(address), _) => self.exchange_sets(address).await?,
         }
         Ok(())
+    }
+
+    async fn exchange_sets(&self, peer_address: &str) -> Result<()> {
+        if !self.config.is_replica {
+            self.exchange.dial_peer(peer_address).await?;
+            sleep(EXCHANGE_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the latest former peer addresses of `peer`, without those that the set has assigned again.
+    fn list_former_routes(&self, peer: ValidatorIndex) -> Vec<Route<'_>> {
+        let members = self.committee.get_validators();
+        let records = self.committee.iter_sets().flat_map(Committee::get_validators);
+        let mut routes = Vec::new();
+        for record in records.filter(|it| it.id == members[peer.as_usize()].id) {
+            let address = &record.validator.peer_address;
+            let route = Route::FormerPeerPort(address);
+            if routes.len() < MAX_FORMER_ADDRESS_COUNT
+                && !routes.contains(&route)
+                && members.iter().all(|it| it.validator.peer_address != *address)
+            {
+                routes.push(route);
+            }
+        }
+        routes
     }
 }
 

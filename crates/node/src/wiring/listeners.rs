@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::NodeConfig;
 use crate::api::accept_stream;
-use crate::common::membership::MembershipReceiver;
+use crate::common::membership::{MembershipReceiver, OwnMembership};
 use crate::storage::data_directory::find_own_descriptor;
 
 /// The previous listener, which may have the same port, closes within this time.
@@ -101,12 +101,9 @@ impl Port {
         let find_address = move |membership: &mut MembershipReceiver| {
             let membership = membership.borrow_and_update();
             let (state, key) = (ledger.get_chain_state(), &membership.key);
-            self.find_address(
-                &config,
-                &membership.committee,
-                key,
-                find_approved_addresses(&state.registry, key),
-            )
+            let approved = find_approved_addresses(&state.registry, key);
+            let address = self.find_address(&config, &membership.committee, key, approved);
+            address.or_else(|| self.find_predecessor_address(&membership))
         };
         let mut address = find_address(&mut membership);
         let listener =
@@ -172,6 +169,21 @@ impl Port {
         configured
             .map(ListenAddress::Configured)
             .or(registered.cloned().map(ListenAddress::Registered))
+    }
+
+    /// After the loss of its stored sets, a rotated validator knows only the peer address of the key
+    /// that its own has replaced. Peers that have moved dial that address (G5).
+    fn find_predecessor_address(self, membership: &OwnMembership) -> Option<ListenAddress> {
+        let OwnMembership { committee, key, key_succession, .. } = membership;
+        if matches!(self, Self::Api) || membership.find_own_member().is_some() {
+            return None;
+        }
+        let mut validators = committee.get_validators().iter().map(|member| &member.validator);
+        let predecessor = validators.find(|it| {
+            key_succession.find_latest_key(committee.get_ledger_id(), it.public_key)
+                == key.get_public_key()
+        })?;
+        Some(ListenAddress::Registered(predecessor.peer_address.clone()))
     }
 }
 
