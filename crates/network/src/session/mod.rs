@@ -189,9 +189,7 @@ impl Session {
         output: &mut Datagrams,
     ) {
         self.ticks_since_output = 0;
-        let previous_count = output.lengths.len();
         self.sender.send_chunk(parts, is_unordered, || self.receiver.take_feedback(), output);
-        self.receiver.meter.record_sent_datagrams(output.lengths.len() - previous_count);
     }
 
     /// Lets padding raise TCP's window to about `window_bytes` if UDP is blocked. Otherwise it doubles the

@@ -17,8 +17,10 @@ const BASE_PERIOD_TICK_COUNT: u32 = 300;
 pub struct PathReport {
     /// One more than the lowest queueing delay since the last report, or 0 if no datagram arrived.
     queueing_delay: u16,
-    /// The lost datagrams of the session, modulo 2^16.
-    lost_count: u16,
+    /// The datagrams that arrived since the last report, and those that were lost. The sender's own count
+    /// describes a later round trip, so after a fall of its rate it would overstate the loss.
+    received_count: u8,
+    lost_count: u8,
 }
 
 /// One direction of a session during one tick.
@@ -26,7 +28,7 @@ pub struct PathReport {
 pub struct PathMeasurement {
     /// The lowest one-way delay, less the base delay.
     pub queueing_delay: Duration,
-    /// For the outbound direction, the sent datagrams less `lost_count`.
+    /// The datagrams that arrived.
     pub received_count: u32,
     /// The datagrams that the path lost.
     pub lost_count: u32,
@@ -40,9 +42,7 @@ pub(super) struct PathMeter {
     /// The lowest difference of arrival and send time, of the previous and of the current period.
     base_delays: [Option<u16>; 2],
     period_tick_count: u32,
-    unreported_delay: Option<u16>,
-    lost_count: u16,
-    peer_lost_count: u16,
+    unreported: Totals,
     inbound: Totals,
     outbound: Totals,
 }
@@ -50,7 +50,7 @@ pub(super) struct PathMeter {
 #[derive(Default)]
 struct Totals {
     queueing_delay: Option<u16>,
-    datagram_count: u32,
+    received_count: u32,
     lost_count: u32,
     wire_bytes: u64,
 }
@@ -64,38 +64,32 @@ impl PathMeter {
         self.time
     }
 
-    pub fn record_sent_datagrams(&mut self, count: usize) {
-        self.outbound.datagram_count = self.outbound.datagram_count.saturating_add(count as u32);
-    }
-
     pub fn record_arrival(&mut self, send_time: u16, lost_count: u16, wire_bytes: usize) {
         let delay = self.time.wrapping_sub(send_time);
         let current_base = select_lower(self.base_delays[1], delay);
         self.base_delays[1] = Some(current_base);
         let queueing_delay = delay.wrapping_sub(select_lower(self.base_delays[0], current_base));
-        lower_minimum(&mut self.unreported_delay, queueing_delay);
-        self.lost_count = self.lost_count.wrapping_add(lost_count);
-        let totals = &mut self.inbound;
-        lower_minimum(&mut totals.queueing_delay, queueing_delay);
-        totals.datagram_count = totals.datagram_count.saturating_add(1 + u32::from(lost_count));
-        totals.lost_count = totals.lost_count.saturating_add(lost_count.into());
-        totals.wire_bytes += wire_bytes as u64;
+        self.unreported.add_datagrams(queueing_delay, 1, lost_count.into());
+        self.inbound.add_datagrams(queueing_delay, 1, lost_count.into());
+        self.inbound.wire_bytes += wire_bytes as u64;
     }
 
+    /// Counts above 255 keep only their ratio.
     pub fn take_report(&mut self) -> PathReport {
-        let queueing_delay = self.unreported_delay.take().map_or(0, |it| it.saturating_add(1));
-        PathReport { queueing_delay, lost_count: self.lost_count }
+        let Totals { queueing_delay, received_count, lost_count, .. } =
+            std::mem::take(&mut self.unreported);
+        let divisor = received_count.max(lost_count).div_ceil(u8::MAX.into()).max(1);
+        PathReport {
+            queueing_delay: queueing_delay.map_or(0, |it| it.saturating_add(1)),
+            received_count: (received_count / divisor) as u8,
+            lost_count: (lost_count / divisor) as u8,
+        }
     }
 
-    /// A report over TCP may be older than one in a datagram.
     pub fn handle_report(&mut self, report: PathReport) {
-        let lost_count = report.lost_count.wrapping_sub(self.peer_lost_count);
-        if let Some(queueing_delay) = report.queueing_delay.checked_sub(1)
-            && lost_count.cast_signed() >= 0
-        {
-            self.peer_lost_count = report.lost_count;
-            self.outbound.lost_count = self.outbound.lost_count.saturating_add(lost_count.into());
-            lower_minimum(&mut self.outbound.queueing_delay, queueing_delay);
+        if let Some(queueing_delay) = report.queueing_delay.checked_sub(1) {
+            let (received_count, lost_count) = (report.received_count, report.lost_count);
+            self.outbound.add_datagrams(queueing_delay, received_count.into(), lost_count.into());
         }
     }
 
@@ -109,10 +103,10 @@ impl PathMeter {
     pub fn take_measurements(&mut self) -> [Option<PathMeasurement>; 2] {
         [&mut self.outbound, &mut self.inbound].map(|totals| {
             let queueing_delay = u64::from(totals.queueing_delay?);
-            let Totals { datagram_count, lost_count, wire_bytes, .. } = std::mem::take(totals);
+            let Totals { received_count, lost_count, wire_bytes, .. } = std::mem::take(totals);
             Some(PathMeasurement {
                 queueing_delay: Duration::from_micros(queueing_delay * TIME_UNIT_US),
-                received_count: datagram_count.saturating_sub(lost_count),
+                received_count,
                 lost_count,
                 received_bytes: wire_bytes,
             })
@@ -120,13 +114,18 @@ impl PathMeter {
     }
 }
 
+impl Totals {
+    fn add_datagrams(&mut self, queueing_delay: u16, received_count: u32, lost_count: u32) {
+        let lowest_delay = self.queueing_delay.map_or(queueing_delay, |it| it.min(queueing_delay));
+        self.queueing_delay = Some(lowest_delay);
+        self.received_count = self.received_count.saturating_add(received_count);
+        self.lost_count = self.lost_count.saturating_add(lost_count);
+    }
+}
+
 /// Compares modulo 2^16.
 fn select_lower(first: Option<u16>, second: u16) -> u16 {
     first.filter(|&first| second.wrapping_sub(first).cast_signed() >= 0).unwrap_or(second)
-}
-
-fn lower_minimum(minimum: &mut Option<u16>, value: u16) {
-    *minimum = Some(minimum.map_or(value, |minimum| minimum.min(value)));
 }
 
 #[cfg(test)]
@@ -140,7 +139,6 @@ mod tests {
             for tick in 0..1000 {
                 let (queueing_ms, lost_count) = (tick % 100, tick as u16 % 200);
                 sender.set_time(Duration::from_millis(50 * tick));
-                sender.record_sent_datagrams(1 + usize::from(lost_count));
                 receiver.set_time(Duration::from_millis(50 * tick + offset_ms + queueing_ms));
                 receiver.record_arrival(sender.get_time(), lost_count, 100);
                 receiver.handle_tick();
@@ -157,6 +155,22 @@ mod tests {
             }
             sender.handle_report(receiver.take_report());
             assert_eq!(sender.take_measurements(), [None, None]);
+        }
+    }
+
+    /// K620: the sender has stopped its datagrams when the report of their loss arrives.
+    #[test]
+    fn outbound_loss_fraction_is_that_of_the_reported_datagrams() {
+        for received_count in [30, 255, 256, 90_000] {
+            let (mut sender, mut receiver) = (PathMeter::default(), PathMeter::default());
+            for index in 0..received_count {
+                receiver.record_arrival(0, u16::from(index % 2 == 0), 100);
+            }
+            sender.handle_report(receiver.take_report());
+            let outbound = sender.take_measurements()[0].unwrap();
+            let fraction = f64::from(outbound.lost_count)
+                / f64::from(outbound.lost_count + outbound.received_count);
+            assert!((fraction - 1.0 / 3.0).abs() < 0.01, "fraction is {fraction} in {outbound:?}");
         }
     }
 }

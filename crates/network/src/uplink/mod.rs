@@ -4,6 +4,7 @@
 //! pass it, and not in the network (`journal/uplink-scheduler.md`). A sender waits for one quantum at
 //! a time, so one that cannot send delays no other. Within a [`TrafficClass`] the oldest bytes go first.
 
+mod delivery;
 mod link_meter;
 mod path_samples;
 mod rate_estimator;

@@ -9,12 +9,14 @@
 //! | That continues until the lower rate shows in the samples | The lowest of those measurements counts |
 //! | Delay and loss are normal again | The measurement is confirmed |
 //! | They do not fall | The rate is measured again. After that the cause is not this traffic: the measurement is discarded, and they count as normal |
+//! | The link delivers much less than it recently did | The queue is a peer's or a processor's, and nothing is measured. If the overload lasts, the link has slowed down |
 //! | Time passes | The estimate grows to the configured rate: slowly at first, then faster |
 //!
 //! A route change or a pause raises the delay in one interval only, and random loss adds no delay.
 
 use std::time::Duration;
 
+use super::delivery::DeliveredRate;
 use super::path_samples::LinkSignal;
 
 /// A shorter queue is the result of bursts and jitter.
@@ -33,8 +35,13 @@ const MAX_MEASUREMENT_COUNT: u32 = 2;
 const DOUBLING_AGE: Duration = Duration::from_secs(15);
 /// Traffic below this fraction of the configured rate is not taken for the cause of a queue.
 const MIN_RATE_FRACTION: f64 = 0.05;
+/// An overloaded link delivers at least this fraction of its recent peak, given the error of both.
+const MIN_PEAK_FRACTION: f64 = 0.9;
+/// An overload that continues for this long shows that the link has slowed down since that peak.
+const SLOWDOWN_DURATION: Duration = Duration::from_millis(300);
 
 pub(super) struct RateEstimator {
+    pub delivered_rate: DeliveredRate,
     /// All rates are in bytes per second, with packet headers.
     configured_rate: f64,
     measurement: Measurement,
@@ -54,6 +61,8 @@ struct Measurement {
 struct Overload {
     confirmed_measurement: Measurement,
     measurement_count: u32,
+    /// For how long the queue has grown, or the loss has lasted, in every interval.
+    unbroken_duration: Duration,
     /// The highest queueing delay since the last check, and the time since then.
     checked_delay: Duration,
     unchecked_duration: Duration,
@@ -64,6 +73,7 @@ struct Overload {
 impl RateEstimator {
     pub fn new(configured_rate: f64) -> Self {
         Self {
+            delivered_rate: DeliveredRate::default(),
             configured_rate,
             measurement: Measurement { rate: configured_rate, age: Duration::ZERO },
             overload: None,
@@ -101,7 +111,10 @@ impl RateEstimator {
         self.measurement.age += duration;
         let previous_interval = self.previous_interval.take();
         let Some(signal @ LinkSignal { queueing_delay, loss_fraction }) = signal else {
-            self.overload = None;
+            // The loss has moved the paths to TCP, so the overload cannot be seen to last.
+            if self.overload.take().is_some() {
+                self.delivered_rate = DeliveredRate::default();
+            }
             return;
         };
         self.baseline.queueing_delay = self.baseline.queueing_delay.min(queueing_delay);
@@ -128,10 +141,24 @@ impl RateEstimator {
         let is_overloaded = is_sustained
             && rate >= min_rate
             && self.is_congested(LinkSignal { queueing_delay, ..signal });
-        if self.advance_overload(signal, excess, is_overloaded, duration) {
-            let rate = rate.max(min_rate);
-            self.measurement = Measurement { rate, age: Duration::ZERO };
+        let should_measure = self.advance_overload(signal, excess, is_overloaded, duration);
+        if self.overload.as_ref().is_some_and(|it| it.unbroken_duration >= SLOWDOWN_DURATION) {
+            self.delivered_rate = DeliveredRate::default();
         }
+        if should_measure && rate >= self.get_min_plausible_rate().min(self.get_rate()) {
+            self.measurement = Measurement { rate: rate.max(min_rate), age: Duration::ZERO };
+        }
+    }
+
+    /// Returns to the configured rate if the link has delivered clearly more than the estimate.
+    pub fn discard_refuted_measurement(&mut self) {
+        if self.get_rate() < self.get_min_plausible_rate() {
+            self.measurement.rate = self.configured_rate;
+        }
+    }
+
+    fn get_min_plausible_rate(&self) -> f64 {
+        MIN_PEAK_FRACTION * self.delivered_rate.get_peak()
     }
 
     /// Handles a congested interval, and returns whether to measure the rate.
@@ -146,12 +173,15 @@ impl RateEstimator {
             self.overload = is_overloaded.then_some(Overload {
                 confirmed_measurement: self.measurement,
                 measurement_count: 1,
+                unbroken_duration: Duration::ZERO,
                 checked_delay: signal.queueing_delay,
                 unchecked_duration: Duration::ZERO,
                 checked_excess: excess,
             });
             return is_overloaded;
         };
+        overload.unbroken_duration =
+            (overload.unbroken_duration + duration) * u32::from(is_overloaded);
         overload.unchecked_duration += duration;
         overload.checked_delay = overload.checked_delay.max(signal.queueing_delay);
         if overload.unchecked_duration < RESPONSE_TIME {

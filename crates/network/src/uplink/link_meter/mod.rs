@@ -6,7 +6,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::path_samples::{Direction, PathSample, PathSamples};
+use super::path_samples::{Direction, LinkSignal, PathSample, PathSamples};
 use super::rate_estimator::RateEstimator;
 
 /// The shortest interval. It spans two ticks of the sessions, also if the first one was late.
@@ -88,12 +88,18 @@ impl LinkMeter {
 
     pub fn end_interval(&mut self, sent: SentTraffic, fault_limit: usize) {
         self.traffic.truncate(TRAFFIC_INTERVAL_COUNT - 1);
-        self.traffic.push_front((sent, std::mem::take(&mut self.received_bytes)));
+        let received_bytes = std::mem::take(&mut self.received_bytes);
+        self.traffic.push_front((sent, received_bytes));
         let sent_rate = self.compute_peak_rate(|(sent, _)| sent.total_bytes);
         let received_rate = self.compute_peak_rate(|&(_, received_bytes)| received_bytes);
         // No estimate lowers the control traffic, so one near its rate would only delay votes.
         let min_rate = 2.0 * self.compute_peak_rate(|(sent, _)| sent.control_bytes);
         let [outbound, inbound] = self.paths.each_mut().map(|paths| paths.take_signal(fault_limit));
+        self.uplink.delivered_rate.add_interval(sent.duration, sent.total_bytes, outbound);
+        // Received bytes have passed any queue and any loss.
+        let no_congestion = Some(LinkSignal::default());
+        self.downlink.delivered_rate.add_interval(sent.duration, received_bytes, no_congestion);
+        self.downlink.discard_refuted_measurement();
         let backlogs = self.traffic.iter().map(|(sent, _)| sent.thread_backlog);
         // The peer's thread adds to a path's delay too, and carries a similar load.
         let processor_delay = 2 * backlogs.max().unwrap_or_default();

@@ -4,7 +4,6 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::uplink::path_samples::LinkSignal;
 use kiravale_types::MemberId;
 
 const CONFIGURED_RATE: f64 = 12.5e6;
@@ -244,4 +243,67 @@ fn measurement_is_discarded_if_a_lower_rate_does_not_end_the_loss() {
     model.added_signals.fill(build_signal(0, 0.3));
     model.run_intervals(20);
     assert_eq!(model.run_intervals(100).min_estimate, CONFIGURED_RATE);
+}
+
+/// K620: starved processors lower the traffic, and then delay its datagrams for a few intervals.
+#[test]
+fn short_delay_at_a_low_rate_does_not_lower_the_estimate_below_the_recent_rate() {
+    for direction in [Direction::Outbound, Direction::Inbound] {
+        let mut model = Model::new(1, 0.6, 0.55);
+        model.direction = direction;
+        model.run_intervals(30);
+        model.offered_rate = 0.3 * CONFIGURED_RATE;
+        model.run_intervals(10);
+        for delay_ms in [20, 45, 70, 100, 40, 0, 0] {
+            model.added_signals.fill(build_signal(delay_ms, 0.0));
+            let estimate = model.run_intervals(1).min_estimate;
+            assert!(estimate >= model.link_rate, "estimate is {estimate} for {direction:?}");
+        }
+    }
+}
+
+#[test]
+fn link_that_slows_down_is_measured_below_its_recent_rate() {
+    for seed in 0..40 {
+        let mut model = Model::new(seed, 1.0, 0.8);
+        model.direction = [Direction::Outbound, Direction::Inbound][seed as usize % 2];
+        model.max_queue_s = [0.002, 0.1, 1.0][seed as usize % 3];
+        model.run_intervals(30);
+        model.link_rate = (0.2 + 0.01 * seed as f64) * CONFIGURED_RATE;
+        let estimate = model.run_intervals(15).min_estimate;
+        // `PRIOR_DATAGRAM_COUNT` understates a loss of 75%, which adds a quarter.
+        assert!(estimate < 1.3 * model.link_rate, "estimate is {estimate} for seed {seed}");
+        model.run_intervals(50);
+        model.assert_full_link_with_short_queue();
+    }
+}
+
+#[test]
+fn downlink_that_delivers_more_than_its_measurement_returns_to_the_configured_rate() {
+    let mut meter = LinkMeter::new(CONFIGURED_RATE);
+    let mut run_interval = |delay_ms, rate_fraction: f64| {
+        for index in 0..PEER_COUNT {
+            meter.add_sample(&PathSample {
+                peer: MemberId(index.try_into().unwrap()),
+                direction: Direction::Inbound,
+                queueing_delay: Duration::from_millis(delay_ms),
+                received_count: 50,
+                lost_count: 0,
+                received_bytes: (rate_fraction * CONFIGURED_RATE * INTERVAL_S) as u64
+                    / PEER_COUNT as u64,
+            });
+        }
+        let sent = SentTraffic {
+            duration: Duration::from_secs_f64(INTERVAL_S),
+            total_bytes: 0,
+            control_bytes: 0,
+            reply_bytes: 0,
+            thread_backlog: Duration::ZERO,
+        };
+        meter.end_interval(sent, FAULT_LIMIT);
+        (100.0 * meter.get_rates().downlink as f64 / CONFIGURED_RATE).round()
+    };
+    assert_eq!([0, 20, 45].map(|delay_ms| run_interval(delay_ms, 0.3)), [100.0, 100.0, 30.0]);
+    assert!((0..20).all(|_| run_interval(0, 0.3) <= 31.0));
+    assert_eq!([0; 10].map(|delay_ms| run_interval(delay_ms, 0.4))[9], 100.0);
 }
