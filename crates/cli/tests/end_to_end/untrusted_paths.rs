@@ -122,10 +122,25 @@ fn assert_backup_restores(workspace: &Workspace) {
 }
 
 #[test]
+fn backup_and_restore_accept_a_data_directory_whose_version_is_a_link() -> Result<()> {
+    let workspace = create_workspace();
+    let [path, target] =
+        ["cluster/validator-3/version", "version"].map(|it| workspace.get_path(it));
+    fs::rename(&path, &target)?;
+    symlink(target, path)?;
+    workspace.run_command(BACKUP);
+    workspace.run_command(VERIFY);
+    workspace
+        .run_command("restore --backup cluster/validator-3 --data-directory cluster/validator-2");
+    Ok(())
+}
+
+#[test]
 fn no_link_to_the_key_copies_or_prints_it() -> Result<()> {
     let restore = format!("restore --backup backup --data-directory new --key {KEY_PATH}");
     for name in [
         "cluster/validator-3/config.toml",
+        "cluster/validator-3/version",
         "backup/backup-version",
         "backup/version",
         "backup/config.toml",

@@ -162,9 +162,9 @@ pub fn has_outdated_indexes(directory: &Path, key: &StorageKey) -> io::Result<bo
     }))
 }
 
-/// Returns whether this release has last opened the ledger in `directory` with `key`.
+/// Returns whether the ledger in `directory` was last opened with `key`, by release 0.3.0 or later.
 pub fn is_ledger_of_key(directory: &Path, key: &StorageKey) -> io::Result<bool> {
-    Ok(has_manifest_version(directory)? && !has_outdated_indexes(directory, key)?)
+    Ok(read_version(directory)?.is_some() && !has_outdated_indexes(directory, key)?)
 }
 
 /// Returns whether this release has last opened the ledger in `directory` with another key than `key`.

@@ -466,12 +466,13 @@ fn find_source_ledger(path: &Path) -> Result<PathBuf> {
         !is_directory_locked(path)?,
         "{path:?} is not a backup at rest: another process uses it"
     );
-    for version_path in
-        [BACKUP_VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name))
-    {
-        if version_path.try_exists()? {
-            parse_regular_file(&version_path, check_layout_version)?;
-        }
+    let [backup_version_path, version_path] =
+        [BACKUP_VERSION_FILE, DataDirectory::VERSION_FILE].map(|name| path.join(name));
+    if backup_version_path.try_exists()? {
+        parse_regular_file(&backup_version_path, check_layout_version)?;
+    }
+    if has_regular_file(&version_path)? {
+        parse_regular_file(&version_path, check_layout_version)?;
     }
     Ok(ledger_path)
 }
@@ -480,7 +481,7 @@ fn read_genesis(path: &Path) -> Result<Genesis> {
     check_operator_files(path)?;
     let version_path = path.join(DataDirectory::VERSION_FILE);
     ensure!(version_path.try_exists()?, "{path:?} is not a data directory: it has no version file");
-    parse_regular_file(&version_path, check_layout_version)?;
+    parse_text_file(&version_path, check_layout_version)?;
     Ok(parse_text_file(&path.join(DataDirectory::GENESIS_FILE), Genesis::from_json)?)
 }
 

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use crate::NodeConfig;
 use crate::storage::directory_guard::{DirectoryGuard, compute_mount_id};
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
-use crate::storage::key_check::{OWNER_FILE, check_retired_key};
+use crate::storage::key_check::{OWNER_FILE, check_retired_key, is_rotation_proven};
 use crate::storage::key_replacement::move_next_key;
 use crate::storage::log_recovery::{
     UPGRADE_FILE, create_log, replace_empty_log_key, replace_log_key,
@@ -411,8 +411,8 @@ impl DataDirectory {
         self.secret_file.read_secrets(&committee, keys)
     }
 
-    /// Returns the next key if the newest set with either key has it instead of `key`. The vote log
-    /// knows later sets than `committee` if the ledger is lost or old.
+    /// Returns the next key if it has replaced `key`. The vote log knows later sets than `committee` if
+    /// the ledger is lost or old.
     pub(crate) fn find_rotated_key(
         &self,
         committee: &Committee,
@@ -422,15 +422,10 @@ impl DataDirectory {
             tracing::warn!(error = format!("{error:#}"), "ignoring the next validator key");
             None
         })?;
-        let public_key = next_key.get_public_key();
         let log_set = self.load_log_committee();
         let newest_set = std::cmp::max_by_key(committee, &log_set, |set| set.get_number());
-        let current_key = newest_set.iter_sets().find_map(|set| {
-            [key.get_public_key(), public_key]
-                .into_iter()
-                .find(|it| set.find_validator(it).is_some())
-        })?;
-        (current_key != key.get_public_key()).then_some(next_key)
+        is_rotation_proven(&self.path, newest_set, key.get_public_key(), next_key.get_public_key())
+            .then_some(next_key)
     }
 }
 

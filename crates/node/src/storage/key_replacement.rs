@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,8 +58,8 @@ pub(crate) fn move_next_key(
     Ok(())
 }
 
-/// Repeats a failed [`move_next_key`] while only the next key file holds `live_key`, because the next
-/// rotation needs that file's name.
+/// Completes a failed or interrupted [`move_next_key`] while the next key file holds `live_key`, because the
+/// next rotation needs that file's name.
 pub(crate) async fn retry_key_move(
     data_directory: PathBuf,
     committee: Arc<Committee>,
@@ -81,10 +82,29 @@ fn move_live_key(data_directory: &Path, committee: &Committee, live_key: PublicK
         return Ok(());
     }
     let old_key = read_key_file(&data_directory.join(DataDirectory::KEY_FILE))?;
-    if old_key.get_public_key() != live_key {
+    if old_key.get_public_key() == live_key {
+        remove_copied_key(data_directory)?;
+    } else {
         check_retired_key(data_directory, committee, &old_key, live_key)?;
         move_next_key(data_directory, committee.get_ledger_id(), &old_key, live_key)?;
-        File::open(data_directory)?.sync_all()?;
+    }
+    Ok(File::open(data_directory)?.sync_all()?)
+}
+
+/// Performs the last step of [`replace_key_file`] for a linked key file, whose target holds the next key.
+/// The next key file stays if it is that target, or the only copy that outlasts a reboot.
+fn remove_copied_key(data_directory: &Path) -> io::Result<()> {
+    let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
+        .map(|name| data_directory.join(name));
+    let read_file_id = |path: &Path| path.metadata().map(|it| (it.dev(), it.ino()));
+    if key_path.is_symlink()
+        && !next_path.is_symlink()
+        && read_file_id(&key_path)? != read_file_id(&next_path)?
+        && (!is_volatile(&key_path)? || is_volatile(&next_path)?)
+    {
+        Disk::default().sync_foreign_file(&key_path)?;
+        fs::remove_file(&next_path)?;
+        tracing::info!(path = ?next_path, "deleted a copy of the validator key");
     }
     Ok(())
 }
@@ -148,8 +168,35 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use kiravale_ledger::{FileFault, FileOperation};
+    use kiravale_types::fixtures::TestConsortium;
+    use kiravale_types::key_file::write_key_file;
 
     use super::*;
+
+    #[test]
+    fn copy_of_a_linked_key_is_deleted_once_the_target_is_durable() {
+        let TestConsortium { committee, validator_keys, .. } = TestConsortium::new(4, 1);
+        let (key, next_name) = (&validator_keys[0], DataDirectory::NEXT_KEY_FILE);
+        for target_name in ["target", next_name] {
+            let directory = tempfile::tempdir().unwrap();
+            let [key_path, next_path, target_path] =
+                [DataDirectory::KEY_FILE, next_name, target_name]
+                    .map(|name| directory.path().join(name));
+            // A crash before the last step of `replace_key_file` leaves these files.
+            write_key_file(&directory.path().join("target"), key).unwrap();
+            write_key_file(&next_path, key).unwrap();
+            symlink(&target_path, &key_path).unwrap();
+            let move_key = || move_live_key(directory.path(), &committee, key.get_public_key());
+            let (path, operation) = (target_path.canonicalize().unwrap(), FileOperation::Sync);
+            let fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
+            _ = move_key();
+            assert!(next_path.exists());
+            drop(fault);
+            move_key().unwrap();
+            assert_eq!(next_path.exists(), target_name == next_name);
+            assert_eq!(read_key_file(&key_path).unwrap().get_public_key(), key.get_public_key());
+        }
+    }
 
     #[test]
     fn old_key_stays_until_the_next_key_is_durable() {
