@@ -156,7 +156,7 @@ components:
         application/json:
           schema: { $ref: "#/components/schemas/Outcome" }
     Error:
-      description: 400, 401, 403, 404, 405, 408, 413, 424, 429, 503 or 504
+      description: 400, 401, 403, 404, 405, 408, 413, 424, 429, 431, 503 or 504
       headers:
         Retry-After: { description: "With 429, 503 and 504, in seconds", schema: { type: integer } }
       content:

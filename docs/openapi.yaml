@@ -168,7 +168,7 @@ paths:
         - $ref: "#/components/parameters/RecentHead"
       responses:
         "200":
-          description: One JSON value per line, until the token expires, its key is revoked or the server's read lease ends. An error is the last line.
+          description: One JSON value per line, until the token expires, its key is revoked, the validator set changes or the server's read lease ends. An error is the last line.
           content:
             application/x-ndjson:
               schema:

@@ -169,3 +169,4 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [One test of every read against a faulty server](one-faulty-server.md)
 - [Client tests that release 0.4.0 deleted or loosened](restored-client-tests.md)
 - [Review of the tests that changed after release 0.4.0](review-of-changed-tests-0.5.md)
+- [Review of the promises of release 0.4.0 in 0.5.0](review-of-the-promises-0.5.md)

@@ -7,6 +7,7 @@ use kiravale_types::{EntryKind, MemberId};
 
 use super::cluster::{Cluster, build_config, wait_for};
 use super::lying_server::Tampering;
+use super::receipts::create_pinned_auditor;
 
 fn build_writers(member: usize) -> Writers {
     Writers::from_names([format!("member-{member}")])
@@ -57,6 +58,19 @@ async fn no_single_validator_hides_a_pending_reassignment() {
     claim_title(&cluster, 1).await;
     let status = wait_for(cluster.create_client(0).get_stream("title")).await.unwrap();
     assert_eq!((status.writers, status.pending_reassignment), (Some(build_writers(1)), None));
+}
+
+/// K995.
+#[tokio::test]
+#[should_panic(expected = "the denial is no evidence")]
+async fn a_signed_denial_of_a_reassignment_becomes_evidence() {
+    let cluster = Cluster::start().await;
+    let pending = reassign_title(&cluster).await;
+    *cluster.validators[0].tampering.lock() = Some(Tampering::ReassignmentDenial);
+    let (auditor, archive) = create_pinned_auditor(&cluster).await;
+    let status = wait_for(auditor.get_stream("title")).await.unwrap();
+    assert_eq!(status.pending_reassignment, Some(pending));
+    assert!(!archive.evidence.lock().is_empty(), "the denial is no evidence");
 }
 
 #[tokio::test]
