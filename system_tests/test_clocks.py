@@ -12,6 +12,7 @@ from system_tests.test_monitoring import run_doctor
 
 YEAR_S = 365 * 86_400
 SUBMIT_ARGUMENTS = ["submit", "--kind=letter_of_credit", "--trade-id=LC-1", "--payload=x"]
+REBOOT_SCRIPT = """jq '.boot_id = "earlier"' clock.json > earlier; mv earlier clock.json"""
 
 
 class Cluster(Devnet):
@@ -70,14 +71,20 @@ def test_a_step_stays_held_back_while_the_validators_reboot_in_turn(cluster: Clu
         cluster.inject_faults(validator, clock_offset_ms=3_600_000)
     for validator in range(4):
         cluster.processes[validator].close()
-        cluster.run_script(
-            f"cd {cluster.get_data_directory(validator)}\n"
-            """jq '.boot_id = "earlier"' clock.json > earlier; mv earlier clock.json"""
-        )
+        cluster.run_script(f"cd {cluster.get_data_directory(validator)}; {REBOOT_SCRIPT}")
         process = cluster.run_validator(validator)
         cluster.metrics_address = cluster.processes[validator].enter_context(process)[1]
         wait_until(lambda: "clock_held_step_seconds 3" in cluster.fetch_endpoint("/metrics"))
     assert cluster.measure_ledger_time_lead_s() < 5
+
+
+def test_a_boot_clock_is_held_back_although_the_peers_refuse_its_tokens(cluster: Cluster) -> None:
+    # Tokens follow the real clock, so the peers' clocks are the ones that move.
+    for validator in range(1, 4):
+        cluster.inject_faults(validator, clock_offset_ms=-7_500_000)
+    cluster.restart_validators(4)
+    cluster.restart_validators(1, REBOOT_SCRIPT)
+    wait_until(lambda: "clock_held_step_seconds 7" in cluster.fetch_endpoint("/metrics"))
 
 
 def test_corrected_clocks_apply_once_f_plus_one_validators_have_them(cluster: Cluster) -> None:

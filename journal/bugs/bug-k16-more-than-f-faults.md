@@ -7,6 +7,9 @@ held step on f + 1 validators, and the others followed. A boot's clock is now pr
 earlier, and is confirmed once f + 1 have it. Deleting `clock.json` still confirms it. `test_a_step_stays_held_back_while_the_validators_reboot_in_turn` fails
 without the fix. The cost is a status query to each peer after a boot, twice a second until that decision.
 
+A model-made test of that fix (K994) found that it missed a lead of over 30 minutes, because the peers then refuse the query's token. The time in that refusal now counts as their
+answer (`test_a_boot_clock_is_held_back_although_the_peers_refuse_its_tokens`).
+
 We rejected holding it back unless f + 1 confirm it. If f + 1 validators booted first with slow clocks, each correct one would then adopt their time in turn.
 
 **Clocks: the rest.** A step forward of correct clocks that were slow, and a wrong step, give every validator the same readings, so only an operator can tell

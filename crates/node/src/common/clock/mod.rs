@@ -15,8 +15,9 @@ use std::time::Duration;
 use std::{fs, io};
 
 use futures::future::join_all;
-use kiravale_client::Client;
+use kiravale_client::{Client, Error};
 use kiravale_ledger::{Disk, MAC_BYTES, StorageKey, is_irregular_file, read_from_device};
+use kiravale_proto::TokenError;
 use kiravale_types::Timestamp;
 use kiravale_types::encoding::{format_json, parse_json};
 use kiravale_types::text_file::parse_text_file;
@@ -169,9 +170,16 @@ impl WallClock {
         let committee = client.get_consortium().get_committee();
         let queries = committee.iter_validators().map(async |validator| {
             let client = client.select_validator(validator);
-            let status = timeout(QUERY_TIMEOUT, client.get_status()).await.ok()?.ok()?;
+            let time = match timeout(QUERY_TIMEOUT, client.get_status()).await.ok()? {
+                Ok(status) => status.wall_clock,
+                // The token follows the system clock. Its refusal states the same filtered time.
+                Err(Error::Unauthenticated { message, .. }) => {
+                    TokenError::parse_validator_time(&message)?
+                }
+                Err(_) => return None,
+            };
             // The answer's delay only lowers this, so validators cannot raise one another in turn.
-            Some(i64::try_from(status.wall_clock.0).ok()? - read_boot_clock_ms())
+            Some(i64::try_from(time.0).ok()? - read_boot_clock_ms())
         });
         let mut origins_ms: Vec<_> = join_all(queries).await.into_iter().flatten().collect();
         origins_ms.sort_unstable();
