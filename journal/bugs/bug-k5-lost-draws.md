@@ -67,7 +67,26 @@ who disagree on what is pending still converge. It requires only 512 KiB / f of 
 
 ## Winners that split the vote (open)
 
-`late_proposals` sends the colluders' proposals to f voters just before the collection ends. Commits then pause for 2.9 s, and 1.0 s more for each lost draw.
+`late_proposals` sends the colluders' proposals to f voters just before the collection ends. Commits then pause for 2.9 s, and 1.0 s more for each lost draw:
+0.39 s of collection, 0.39 s of waiting for the remaining votes, and two message delays. We built shorter waits for those votes, and ran 100 seeds with 16 validators.
+
+| Wait for the remaining votes | `late_proposals`: seeds over 5 s, longest | `starved_voters`: seeds over 5 s, longest | Its seeds in which an honest winner fails |
+|---|---|---|---|
+| **Unchanged** | 2, 6.0 s | 1, 5.4 s | 1 |
+| Half | 2, 5.4 s | 5, 5.7 s | 8 |
+| None | 0, 4.8 s | 7, 6.1 s | 15 |
+
+The colluders' votes complete a quorum before the slower honest ones arrive, so a shorter wait ends the draws of honest winners. In 13 more seeds the unchanged rule has two lost
+draws and 4.95 s, so a longer round trip would put those over the limit too.
+
+| Not built | Reason |
+|---|---|
+| Signed tips in proposals | They address omissions, which the rule above removes without a message |
+| Relays or acknowledgements before the vote | Any threshold has a boundary, on which one honest and f faulty reports split the voters again |
+| Signature chains, as in Dolev and Strong | Certain, but f + 1 rounds of 0.39 s are 4.3 s for 31 validators, after the 1.6 s until the abort |
+| A threshold coin that is revealed after the proposals | The best candidate. Colluders would no longer know their winner, so each attempt would expose several of them: with f spread over r draws, all are lost with a probability near (f / rn)^r. That needs a key generation for every validator set, and a rule that excludes late proposers on which voters agree |
+
+So only the absence of a certain bound for large f is shown, and the bug stays open.
 
 **Tests.** `consecutive_lost_draws_cause_no_stall` was the expected failure, and passes. So do `starved_voters_cause_no_stall_with_fewer_than_three_lost_draws`,
 `starved_voters_commit_the_block_of_an_honest_winner` and `late_proposal_of_a_starved_voter_does_not_split_the_vote`. `consecutive_split_draws_cause_no_stall` is expected to fail.

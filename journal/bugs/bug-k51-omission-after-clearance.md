@@ -28,3 +28,13 @@ flagged. Its receipt cannot be told from one that it signed before the clearance
   and that receipt has the same bytes as one that it could have signed before. Convicting on it would let anyone replay old evidence.
 - A new client could first read heads from f + 1 validators, since f may collude. That adds 11 handshakes to every command, and a
   timeout to every read that reaches only one validator.
+
+**A clearance that requires a new key** is the only complete fix: no receipt of a new key is older than the clearance. We built it, as one condition in `is_rotation_required`, and did not keep it.
+Four of 55 simulator tests of evidence and switching failed, among them `liar_stays_flagged_until_it_serves_the_disputed_range_and_rereads_its_ledger`. The ledger then stays in BFT mode after the liar
+is repaired and all ledgers match, until a quorum of members acts. That breaks the promises that it switches back, and that a flag clears at the next seal.
+
+So three properties exclude one another: a cleared validator keeps its key, a replay never convicts it again, and every false receipt is flagged. We keep the first two. The runbook
+already has the key rotated after a false history, which closes the gap.
+
+A reader could narrow the gap by dating its first call with its clock instead of a head. That is not built. It changes a block rule and the stored state, and leaves both the callers that send no date
+and a period after each clearance as long as a client's clock may be wrong.
