@@ -6,8 +6,9 @@
 
 **Cause.** All resends had one queue, and each document filled the window for a round trip.
 
-**Fix.** Requests below 16 KiB have a queue and a window of their own.
+**Fix.** Requests below 16 KiB have a queue and a window of their own. A document still took its turn among all others, so the look-up that finds rejected predecessors now also
+covers those of all deferred documents. A document whose predecessor is recorded is resent first.
 
-**Test.** `a_small_resend_does_not_queue_behind_those_of_documents`.
+**Test.** `a_small_resend_does_not_queue_behind_those_of_documents`. Its document took 15 s without the look-up.
 
-**Cost.** Up to 64 KiB more are in flight. A waiting document still takes its turn among the others; a look-up of the predecessors instead of resends would end that, and was not tried.
+**Cost.** Up to 64 KiB more are in flight. The look-up has one id for each waiting document, at most once a second.

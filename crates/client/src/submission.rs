@@ -23,7 +23,9 @@ pub(crate) use self::job::{Job, Recipient, SignedRecord};
 use crate::expiry::ExpiryResolver;
 use crate::key_renewal::{KeyRenewal, REFRESH_INTERVAL};
 use crate::reads::Reader;
-use crate::rejected_predecessors::{WaitingRequest, WaitingRequests, find_rejected_predecessors};
+use crate::rejected_predecessors::{
+    PredecessorStates, WaitingRequest, WaitingRequests, look_up_predecessors,
+};
 use crate::rejections::{RejectionResolver, is_plausible};
 use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
@@ -90,7 +92,7 @@ enum Event {
     Reply(ValidatorIndex, Result<SubmitReply, Error>),
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
     RejectionResolved(ValidatorIndex, u64, Option<Result<CommitCertificate, Error>>),
-    PredecessorsRejected(WaitingRequests),
+    Predecessors(PredecessorStates),
     Status(ValidatorIndex, Option<StatusReport>),
     SetQueryEnded(ValidatorIndex),
 }
@@ -291,8 +293,13 @@ impl SubmissionTask {
                     self.complete_job(tag, job, outcome);
                 }
             }
-            Event::PredecessorsRejected(requests) if requests.is_empty() => {}
-            Event::PredecessorsRejected(requests) => {
+            Event::Predecessors(PredecessorStates { recorded_ids, failed_requests: requests }) => {
+                recorded_ids
+                    .into_iter()
+                    .for_each(|it| self.submitter.handle_recorded_predecessor(it));
+                if requests.is_empty() {
+                    return;
+                }
                 let is_selected = |job: &Job| {
                     WaitingRequest::from_request(&job.record.request, &self.reader)
                         .is_some_and(|it| requests.contains(&it))
@@ -371,9 +378,12 @@ impl SubmissionTask {
     fn check_predecessor(&mut self, request: Option<WaitingRequest>) {
         self.waiting_requests.extend(request);
         if request.is_some() && self.predecessor_queries.is_empty() {
-            let requests = std::mem::take(&mut self.waiting_requests);
-            let query = find_rejected_predecessors(self.reader.clone(), requests);
-            self.predecessor_queries.push(query.map(Event::PredecessorsRejected).boxed());
+            let mut requests = std::mem::take(&mut self.waiting_requests);
+            let documents = self.submitter.iter_deferred_documents().map(|it| &it.record.request);
+            requests
+                .extend(documents.filter_map(|it| WaitingRequest::from_request(it, &self.reader)));
+            let query = look_up_predecessors(self.reader.clone(), requests);
+            self.predecessor_queries.push(query.map(Event::Predecessors).boxed());
         }
     }
 

@@ -24,6 +24,10 @@ impl Backoff {
         self.ends_at
     }
 
+    pub fn end_period(&mut self, now: Duration) {
+        self.ends_at = self.ends_at.min(now);
+    }
+
     pub fn reset_duration(&mut self) {
         self.duration = Duration::ZERO;
     }

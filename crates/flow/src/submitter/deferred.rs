@@ -1,8 +1,9 @@
-//! The requests that wait for a missing predecessor. They delay no other request.
+//! The requests that wait for a missing predecessor, or for their member's storage quota. They delay no other request.
 //!
-//! A *root* is one whose predecessor is not deferred too. Of the roots with the same predecessor, a few are
+//! A *root* is one whose predecessor is not deferred too. Of the roots with the same predecessor or with none, a few are
 //! resent by time, and the others once one is recorded. Each other request follows its predecessor, so a
-//! sequence that was submitted in any order needs one more round. The small resends share one window, and the large ones another.
+//! sequence that was submitted in any order needs one more round. It is also resent by time, but rarely: another
+//! copy of its id or of its predecessor's may be recorded. The small resends share one window, and the large ones another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,8 @@ const MAX_DOUBLING_COUNT: u16 = 3;
 /// A request without a root is resent this much later. Copies of one id can differ in `after`, and so
 /// form a cycle.
 const MAX_TICK_COUNT: i8 = 1 << MAX_DOUBLING_COUNT;
+/// The ticks after which a request is resent although its predecessor is deferred.
+const OVERDUE_TICK_COUNT: u8 = 64;
 /// The most resends by time that test one predecessor at once.
 const MAX_PROBE_COUNT: usize = 8;
 /// The initial window, which one request may exceed. A link of 2 Mbit/s carries it in a quarter of a second.
@@ -48,7 +51,10 @@ struct Deferred {
     attempt: u16,
     size_class: usize,
     remaining_tick_count: i8,
+    age_tick_count: u8,
     due_key: Option<DueKey>,
+    /// The sent request that has made it due. If that is deferred again, this one is not resent.
+    trigger: Option<u64>,
 }
 
 type DueKey = (ResendCause, u64);
@@ -56,11 +62,19 @@ type DueKey = (ResendCause, u64);
 /// In the order of priority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum ResendCause {
-    /// Its predecessor is sent, or another request with that predecessor is recorded.
+    /// Its predecessor is sent, or another request with that predecessor or with its id is recorded.
     Predecessor,
     /// It has had few attempts, so its predecessor is probably on its way.
     EarlyTimer,
     Timer,
+    /// It is no root, and has waited for [`OVERDUE_TICK_COUNT`].
+    Overdue,
+}
+
+impl Deferred {
+    fn is_released(&self) -> bool {
+        self.due_key.is_some_and(|it| it.0 == ResendCause::Predecessor)
+    }
 }
 
 impl DeferredRequests {
@@ -80,7 +94,9 @@ impl DeferredRequests {
             attempt,
             size_class: get_size_class(request),
             remaining_tick_count,
+            age_tick_count: 0,
             due_key: None,
+            trigger: None,
         };
         self.requests.insert(sequence, deferred);
         self.by_id.insert((request_id, sequence));
@@ -98,11 +114,32 @@ impl DeferredRequests {
         !self.is_empty() && contains_id(&self.by_id, request.get_predecessor())
     }
 
-    /// Makes the requests due whose predecessor is `request_id`.
-    pub fn release_successors(&mut self, request_id: RequestId) {
-        for sequence in Vec::from_iter(self.iter_successors(request_id)) {
-            self.mark_due(sequence, ResendCause::Predecessor);
+    /// Iterates over the large requests. A round of their resends can take minutes.
+    pub fn iter_documents(&self) -> impl Iterator<Item = u64> {
+        self.requests.iter().filter(|it| it.1.size_class > 0).map(|it| *it.0)
+    }
+
+    /// Makes the requests due that have `predecessor`, which is the id of the request `trigger` if that is sent.
+    pub fn release_successors(&mut self, predecessor: Option<RequestId>, trigger: Option<u64>) {
+        for sequence in Vec::from_iter(self.iter_successors(predecessor)) {
+            self.release_request(sequence, trigger);
         }
+    }
+
+    /// Makes the requests due that have the recorded `request_id`. They hold their successors back.
+    pub fn release_copies(&mut self, request_id: RequestId) {
+        let copies = self.by_id.range((request_id, 0)..=(request_id, u64::MAX));
+        for sequence in Vec::from_iter(copies.map(|it| it.1)) {
+            self.release_request(sequence, None);
+        }
+    }
+
+    fn release_request(&mut self, sequence: u64, trigger: Option<u64>) {
+        let deferred = self.requests.get_mut(&sequence).expect("the request is deferred");
+        if deferred.trigger.is_some() || !deferred.is_released() {
+            deferred.trigger = trigger;
+        }
+        self.mark_due(sequence, ResendCause::Predecessor);
     }
 
     pub fn start_resend(&mut self, request: &impl PendingRequest) {
@@ -126,29 +163,24 @@ impl DeferredRequests {
     pub fn record_certified_resend(&mut self, request: &impl PendingRequest) {
         self.extra_window_bytes += request.get_byte_count();
         // A search of the siblings for each of their certificates would take quadratic time.
-        let is_waiting = |sequence| {
-            self.requests[&sequence].due_key.is_none_or(|it| it.0 != ResendCause::Predecessor)
-        };
-        if let Some(request_id) = request.get_predecessor()
-            && self.iter_successors(request_id).next_back().is_some_and(is_waiting)
-        {
-            self.release_successors(request_id);
+        let is_waiting = |sequence| !self.requests[&sequence].is_released();
+        if self.iter_successors(request.get_predecessor()).next_back().is_some_and(is_waiting) {
+            self.release_successors(request.get_predecessor(), None);
         }
     }
 
-    /// Returns the next request to resend, if the window has room.
-    pub fn take_due_request(&mut self) -> Option<u64> {
+    /// Returns the next request to resend, if the window has room, and whether it is overdue.
+    pub fn take_due_request(&mut self) -> Option<(u64, bool)> {
         (0..self.due.len()).find_map(|size_class| self.take_due_of_class(size_class))
     }
 
-    fn take_due_of_class(&mut self, size_class: usize) -> Option<u64> {
+    fn take_due_of_class(&mut self, size_class: usize) -> Option<(u64, bool)> {
         while self.resent_bytes[size_class] < MIN_WINDOW_BYTES + self.extra_window_bytes {
             let ((cause, _), sequence) = self.due[size_class].pop_first()?;
             let deferred = self.requests.get_mut(&sequence).expect("a due request is deferred");
             deferred.due_key = None;
-            if cause != ResendCause::Predecessor || !contains_id(&self.by_id, deferred.predecessor)
-            {
-                return Some(sequence);
+            if deferred.trigger.take().is_none_or(|it| !self.requests.contains_key(&it)) {
+                return Some((sequence, cause == ResendCause::Overdue));
             }
         }
         None
@@ -159,15 +191,20 @@ impl DeferredRequests {
         // For each missing predecessor, the number of due roots, and the attempts of those whose timer ends.
         let mut probes = BTreeMap::<_, (usize, BTreeSet<(u16, u64)>)>::new();
         let (mut roots, mut has_overdue_successor) = (Vec::new(), false);
+        let mut overdue_sequences = Vec::new();
         for (&sequence, deferred) in &mut self.requests {
             deferred.remaining_tick_count = deferred.remaining_tick_count.saturating_sub(1);
+            deferred.age_tick_count = deferred.age_tick_count.saturating_add(1);
             if contains_id(&self.by_id, deferred.predecessor) {
+                if deferred.age_tick_count >= OVERDUE_TICK_COUNT {
+                    overdue_sequences.push(sequence);
+                }
                 has_overdue_successor |= deferred.remaining_tick_count <= -MAX_TICK_COUNT;
                 continue;
             }
             roots.push(sequence);
             let (due_count, candidates) = probes.entry(deferred.predecessor).or_default();
-            if deferred.due_key.is_some() {
+            if deferred.due_key.is_some_and(|it| it.0 != ResendCause::Overdue) {
                 *due_count += 1;
             } else if deferred.remaining_tick_count <= 0 {
                 deferred.remaining_tick_count = MAX_TICK_COUNT;
@@ -186,6 +223,7 @@ impl DeferredRequests {
                 );
             }
         }
+        overdue_sequences.into_iter().for_each(|it| self.mark_due(it, ResendCause::Overdue));
         if has_overdue_successor {
             self.release_cycles(roots);
         }
@@ -197,7 +235,7 @@ impl DeferredRequests {
         while let Some(sequence) = roots.pop() {
             let request_id = self.requests[&sequence].request_id;
             if visited_ids.insert(request_id) {
-                for successor in Vec::from_iter(self.iter_successors(request_id)) {
+                for successor in Vec::from_iter(self.iter_successors(Some(request_id))) {
                     self.requests
                         .entry(successor)
                         .and_modify(|it| it.remaining_tick_count = MAX_TICK_COUNT);
@@ -227,8 +265,7 @@ impl DeferredRequests {
         }
     }
 
-    fn iter_successors(&self, request_id: RequestId) -> impl DoubleEndedIterator<Item = u64> {
-        let id = Some(request_id);
+    fn iter_successors(&self, id: Option<RequestId>) -> impl DoubleEndedIterator<Item = u64> {
         self.by_predecessor.range((id, 0)..=(id, u64::MAX)).map(|&(_, sequence)| sequence)
     }
 }

@@ -5,9 +5,9 @@
 //! | A certificate or conflict verifies | The request is complete. |
 //! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
 //! | Refusal for overload | It is resent to the same validator, after a pause. |
-//! | Refusal for a missing predecessor | The same, but only it and its successors pause: see `deferred`. |
+//! | Refusal for a missing predecessor or an exhausted quota | The same, but only it and its successors pause: see `deferred`. |
 //! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
-//! | Refusals for a missing quorum | New connections back off. The admitted requests follow once another validator certifies one. |
+//! | Refusals for a missing quorum | New connections back off: see `refusers`. The admitted requests follow once another validator certifies one. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
 //! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
 //! | Silence | A ping, and perhaps a change of validator: see `silence`. |
@@ -21,6 +21,7 @@ mod backoff;
 mod deferred;
 mod hedges;
 mod queue;
+mod refusers;
 mod router;
 mod silence;
 mod standby;
@@ -37,6 +38,7 @@ use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 use self::backoff::add_jitter;
 use self::hedges::Hedges;
 use self::queue::{PendingQueue, get_sequence};
+use self::refusers::RefuserCheck;
 use self::router::Router;
 use self::silence::Probe;
 use self::standby::StandbyCheck;
@@ -46,8 +48,6 @@ use crate::{ClientMessage, Credit, Demand, RefusalCause, Reply, StatusReport};
 
 /// One unused stream stays open for this long, which spares the next hedge or probe a handshake.
 const IDLE_STREAM_TIMEOUT: Duration = Duration::from_secs(40);
-/// The most unused streams that stay open while their validators lack a quorum. Each is retried in turn.
-const MAX_REFUSER_COUNT: usize = 3;
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
 /// A busy client collects new requests for this fraction of their latency.
 const BATCH_LATENCY_DIVISOR: u32 = 32;
@@ -120,6 +120,7 @@ pub struct Submitter<T> {
     expiry_query_count: usize,
     is_checking_home: bool,
     standby_check: StandbyCheck,
+    refuser_check: RefuserCheck,
     /// When to look for late and expired requests next. `None` only while no request is pending.
     next_check_at: Option<Duration>,
     /// Present while a request is deferred.
@@ -146,6 +147,7 @@ impl<T: PendingRequest> Submitter<T> {
             expiry_query_count: 0,
             is_checking_home: false,
             standby_check: StandbyCheck::default(),
+            refuser_check: RefuserCheck::default(),
             next_check_at: None,
             next_deferral_tick_at: None,
             actions: Vec::new(),
@@ -229,11 +231,13 @@ impl<T: PendingRequest> Submitter<T> {
             (Reply::Expired, _) => self.queue.mark_expired(sequence),
             (Reply::Unconfirmed, _) => self.queue.mark_rejected(sequence),
             (Reply::Rejected, _) => self.handle_failure(validator, now),
-            (Reply::Refused { cause: RefusalCause::PredecessorMissing, .. }, _)
-                if self.current == Some(validator) =>
-            {
-                self.queue.defer_request(sequence)
-            }
+            (
+                Reply::Refused {
+                    cause: RefusalCause::PredecessorMissing | RefusalCause::QuotaExhausted,
+                    ..
+                },
+                _,
+            ) if self.current == Some(validator) => self.queue.defer_request(sequence),
             (Reply::Refused { cause, retry_after, alternatives }, _) => {
                 // Without a quorum no certificate can show that the client's own link is fast.
                 if cause.is_failure() && self.is_timely(sequence, now) {
@@ -258,6 +262,17 @@ impl<T: PendingRequest> Submitter<T> {
             }
         }
         None
+    }
+
+    /// Iterates over the large requests that wait for their predecessors. Each is resent only in turn with the
+    /// others, so the driver should look those up.
+    pub fn iter_deferred_documents(&self) -> impl Iterator<Item = &T> {
+        self.queue.iter_deferred_documents()
+    }
+
+    /// Resends first the requests that wait for `request_id`, which a look-up has found.
+    pub fn handle_recorded_predecessor(&mut self, request_id: RequestId) {
+        self.queue.release_successors(request_id);
     }
 
     /// Handles a credit. One that arrives with a reply is reported before it.
@@ -297,6 +312,7 @@ impl<T: PendingRequest> Submitter<T> {
     ) {
         self.hedges.record_status(validator, report);
         self.handle_standby_status(validator, report, now);
+        self.handle_refuser_status(validator, report);
         if validator == self.config.home {
             self.handle_home_status(report, now);
         }
@@ -353,6 +369,7 @@ impl<T: PendingRequest> Submitter<T> {
             self.actions.push(Action::QueryOutcome { tag });
         }
         self.check_deferred_requests(now);
+        self.check_refusers(now);
         self.send_hedges(now);
         self.send_requests(now);
         self.check_upload_window(now);
@@ -545,7 +562,7 @@ impl<T: PendingRequest> Submitter<T> {
         unused.sort_unstable();
         unused.pop_if(|(is_useful, ..)| *is_useful);
         // One of f + 1 validators belongs to any quorum that returns.
-        for _ in 1..self.config.validator_count.div_ceil(3).min(MAX_REFUSER_COUNT) {
+        for _ in 1..self.config.validator_count.div_ceil(3) {
             unused.pop_if(|&mut (is_useful, .., lacks_quorum)| is_useful && lacks_quorum);
         }
         for (_, _, validator, _) in unused {

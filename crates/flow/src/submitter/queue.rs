@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kiravale_types::{Timestamp, ValidatorIndex};
+use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 
 use super::deferred::DeferredRequests;
 use crate::PendingRequest;
@@ -61,6 +61,8 @@ struct Pending<T> {
     was_deferred: bool,
     /// Whether it takes a part of the window of the deferred requests.
     is_resend: bool,
+    /// Whether it is resent although its predecessor is deferred. Only a refusal defers it again.
+    is_overdue: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -72,7 +74,7 @@ enum State {
         validator: ValidatorIndex,
         is_lookup: bool,
     },
-    /// Its predecessor was missing, or is deferred too.
+    /// Its predecessor was missing or is deferred too, or its quota was exhausted.
     Deferred,
     /// It is past `expires_at`, so it is not sent again, and waits for its outcome query (R3).
     Expired,
@@ -118,6 +120,7 @@ impl<T: PendingRequest> PendingQueue<T> {
             hedge_skipped_at: None,
             was_deferred: false,
             is_resend: false,
+            is_overdue: false,
         };
         self.requests.insert(self.last_sequence, pending);
         self.set_state(self.last_sequence, State::Unsent);
@@ -210,7 +213,9 @@ impl<T: PendingRequest> PendingQueue<T> {
     ) -> u64 {
         self.set_state(sequence, State::Sent { validator, is_lookup });
         let pending = self.requests.get_mut(&sequence).expect("the request is pending");
-        self.index.deferred.release_successors(pending.request.get_request_id());
+        self.index
+            .deferred
+            .release_successors(Some(pending.request.get_request_id()), Some(sequence));
         self.last_sent_sequence = self.last_sent_sequence.max(sequence);
         pending.holder.take_if(|holder| holder.validator != validator);
         pending.holder.get_or_insert(Holder { validator, since: now });
@@ -250,6 +255,14 @@ impl<T: PendingRequest> PendingQueue<T> {
         {
             last_sequence = next;
         }
+    }
+
+    pub fn iter_deferred_documents(&self) -> impl Iterator<Item = &T> {
+        self.index.deferred.iter_documents().map(|sequence| &self.requests[&sequence].request)
+    }
+
+    pub fn release_successors(&mut self, request_id: RequestId) {
+        self.index.deferred.release_successors(Some(request_id), None);
     }
 
     pub fn has_deferred_requests(&self) -> bool {
@@ -373,6 +386,7 @@ impl<T: PendingRequest> PendingQueue<T> {
     pub fn remove_recorded_request(&mut self, sequence: u64) -> Option<T> {
         let is_resend = self.requests.get(&sequence)?.is_resend;
         let request = self.remove_request(sequence)?;
+        self.index.deferred.release_copies(request.get_request_id());
         if is_resend {
             self.index.deferred.record_certified_resend(&request);
         }
@@ -397,8 +411,9 @@ impl<T: PendingRequest> PendingQueue<T> {
 
     /// Defers the request if it is sent and its predecessor is deferred, and returns whether it did.
     fn defer_sent_successor(&mut self, sequence: u64) -> bool {
-        let Pending { request, state, .. } = &self.requests[&sequence];
+        let Pending { request, state, is_overdue, .. } = &self.requests[&sequence];
         let is_successor = matches!(state, State::Sent { .. })
+            && !is_overdue
             && self.index.deferred.contains_predecessor(request);
         if is_successor {
             self.set_state(sequence, State::Deferred);
@@ -407,10 +422,10 @@ impl<T: PendingRequest> PendingQueue<T> {
     }
 
     fn requeue_due_request(&mut self) -> Option<u64> {
-        let sequence = self.index.deferred.take_due_request()?;
+        let (sequence, is_overdue) = self.index.deferred.take_due_request()?;
         self.set_state(sequence, State::Unsent);
         let pending = self.requests.get_mut(&sequence)?;
-        pending.is_resend = true;
+        (pending.is_resend, pending.is_overdue) = (true, is_overdue);
         self.index.deferred.start_resend(&pending.request);
         Some(sequence)
     }

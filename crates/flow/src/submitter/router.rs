@@ -150,6 +150,10 @@ impl Router {
         }
     }
 
+    pub fn end_pause(&mut self, now: Duration) {
+        self.pause.end_period(now);
+    }
+
     /// Delays sending, exponentially longer while changes of validator follow one another. Hints can
     /// name accomplices, so only the first change follows them.
     pub fn start_backoff(&mut self, now: Duration) {

@@ -7,4 +7,5 @@ mod model;
 mod predecessors;
 mod set_change;
 mod standby;
+mod superseded_copies;
 mod waiting_requests;

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply, Submitter};
+use kiravale_flow::{
+    Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply, StatusReport, Submitter,
+};
 use kiravale_types::status::{PeerStatus, Status};
 use kiravale_types::{Timestamp, ValidatorIndex};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -124,6 +126,11 @@ fn submit_without_quorum(seed: u64, has_quorum: impl Fn(u16, u64) -> bool) -> (u
         let now = Duration::from_millis(time_ms);
         for action in submitter.poll_actions(now, Timestamp(0)) {
             stream_count += usize::from(matches!(action, Action::OpenStream(_)));
+            if let Action::QueryStatus(validator) = action {
+                let is_ready = has_quorum(validator.0, time_ms);
+                let report = StatusReport { is_ready, is_overloaded: false };
+                submitter.handle_status(validator, Some(report), now);
+            }
             let Action::Send(validator, ClientMessage::Request { tag }) = action else { continue };
             if has_quorum(validator.0, time_ms) {
                 return (stream_count, time_ms);
@@ -164,6 +171,24 @@ fn a_client_whose_last_refusers_stay_cut_off_finds_a_returning_quorum_within_5_s
             !refusers.get().contains(&validator)
         });
         assert!(time_ms <= 125_000, "{time_ms} ms");
+    }
+}
+
+/// K540.
+#[test]
+fn a_client_finds_a_returning_quorum_within_5_s_if_the_last_f_refusers_stay_cut_off() {
+    for seed in 0..100 {
+        let (refusers, outage_end_ms) = (std::cell::RefCell::new(Vec::new()), 4000 + 1170 * seed);
+        let (_, time_ms) = submit_without_quorum(seed, |validator, time_ms| {
+            let refusers = &mut *refusers.borrow_mut();
+            if time_ms < outage_end_ms {
+                refusers.retain(|&it| it != validator);
+                refusers.insert(0, validator);
+                refusers.truncate(10);
+            }
+            !refusers.contains(&validator)
+        });
+        assert!(time_ms <= outage_end_ms + 5000, "seed {seed}: {} ms", time_ms - outage_end_ms);
     }
 }
 

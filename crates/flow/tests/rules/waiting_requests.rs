@@ -44,11 +44,15 @@ struct Scenario {
     has_recorded_predecessor: bool,
     /// Until then that predecessor is missing too.
     predecessor_at_ms: u64,
+    /// Whether that request has 200 kB. The driver then looks its predecessor up once a second.
+    is_document: bool,
     /// How long a request occupies the client's uplink.
     upload_ms: u64,
     /// Whether the waiting requests have 200 kB instead of 1 kB.
     has_documents: bool,
     predecessors: Predecessors,
+    /// Whether the waiting requests have no predecessor, and are refused for their quota instead.
+    is_quota_exhausted: bool,
     /// Whether the home validator drops all requests.
     is_home_censoring: bool,
     /// If above 0, the home validator never has a quorum, and the others are down until then.
@@ -89,6 +93,7 @@ impl Scenario {
                 (Predecessors::Sequence, 1..) => RequestId([index - 1; 16]),
                 _ => MISSING_ID,
             });
+            let predecessor = predecessor.filter(|_| !self.is_quota_exhausted);
             let byte_count = if self.has_documents { 200_000 } else { 1000 };
             submitter.push_request(Request { index, is_waiting: true, predecessor, byte_count });
         }
@@ -104,8 +109,14 @@ impl Scenario {
                     index,
                     is_waiting: false,
                     predecessor,
-                    byte_count: 1000,
+                    byte_count: if self.is_document { 200_000 } else { 1000 },
                 });
+            }
+            if now_ms >= self.predecessor_at_ms
+                && now_ms.is_multiple_of(1000)
+                && submitter.iter_deferred_documents().any(|it| !it.is_waiting)
+            {
+                submitter.handle_recorded_predecessor(RECORDED_ID);
             }
             while let Some((_, validator, tag, request)) =
                 uploads.pop_front_if(|it: &mut (u64, _, _, _)| it.0 <= now_ms)
@@ -161,6 +172,7 @@ impl Scenario {
             HOME if self.is_home_censoring => return None,
             HOME if self.outage_end_ms > 0 => RefusalCause::NoQuorum,
             _ if now_ms < self.outage_end_ms => RefusalCause::NotReady,
+            _ if request.is_waiting && self.is_quota_exhausted => RefusalCause::QuotaExhausted,
             _ if request.is_waiting || now_ms < self.predecessor_at_ms => {
                 RefusalCause::PredecessorMissing
             }
@@ -185,6 +197,20 @@ fn resends_of_waiting_requests_do_not_starve_an_independent_one() {
 }
 
 #[test]
+fn requests_that_exceed_their_quota_do_not_starve_the_retry_of_a_recorded_one() {
+    let scenario = Scenario {
+        waiting_count: 40,
+        has_documents: true,
+        is_quota_exhausted: true,
+        submitted_at_ms: 10_000,
+        upload_ms: 160,
+        ..Scenario::default()
+    };
+    let latency_ms = scenario.measure_latency_ms();
+    assert!(latency_ms < 1000, "K986: {latency_ms} ms");
+}
+
+#[test]
 fn a_small_resend_does_not_queue_behind_those_of_documents() {
     let scenario = Scenario {
         waiting_count: 100,
@@ -198,6 +224,8 @@ fn a_small_resend_does_not_queue_behind_those_of_documents() {
     };
     let latency_ms = scenario.measure_latency_ms();
     assert!(latency_ms < 6000, "K972: {latency_ms} ms");
+    let latency_ms = Scenario { is_document: true, ..scenario }.measure_latency_ms();
+    assert!(latency_ms < 6000, "K972: {latency_ms} ms for a document");
 }
 
 #[test]
