@@ -65,6 +65,8 @@ class FileModel:
 
     def __init__(self, ledger: Ledger) -> None:
         self.ledger, self.failed_trades = ledger, set[str]()
+        #: For each conflicting row, whether it is an update.
+        self.conflicts: dict[str, bool] = {}
         #: For each stream, its last row, and whether that and its base have succeeded.
         self.last_updates: dict[str, tuple[Row, bool, bool]] = {}
 
@@ -74,11 +76,9 @@ class FileModel:
         if entry := self.ledger.entries.get(row.request_id):
             is_same = replace(entry[0], after=None) == replace(row, after=None)
             result = entry[1] if is_same else "conflict"
-        elif (
-            has_base
-            and row.trade_id not in self.failed_trades
-            and (row.after is None or self.ledger.has_record(row.after))
-        ):
+            if not is_same:
+                self.conflicts[row.request_id] = bool(row.stream)
+        elif has_base and row.trade_id not in self.failed_trades and self.check_after(row):
             result = self.ledger.append_entry(row)
         else:
             result = "refused"
@@ -88,6 +88,11 @@ class FileModel:
         if row.stream:
             self.last_updates[row.stream] = row, is_success, has_base
         return result
+
+    def check_after(self, row: Row) -> bool:
+        if row.after in self.conflicts and (row.stream or self.conflicts[row.after]):
+            return False
+        return row.after is None or self.ledger.has_record(row.after)
 
     def check_base(self, row: Row) -> bool:
         if row.stream not in self.last_updates or row.expected_version == 0:

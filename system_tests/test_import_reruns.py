@@ -13,7 +13,7 @@ import pytest
 
 from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
-from system_tests.test_row_results import derive_id
+from system_tests.test_row_results import derive_id, submit_rows
 
 LINE_END = re.compile("\r*\n|\r")
 
@@ -159,11 +159,21 @@ def test_any_conversion_of_a_file_that_an_earlier_release_began_is_refused(
     assert read_texts(devnet, trade_id) == texts[:row_count]
 
 
-@mark_open_bug("L1")
 def test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused(devnet: Devnet) -> None:
     trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
     submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
     assert import_rows(devnet, trade_id, payloads).returncode == 1
     import_rows(devnet, trade_id, ["a\nb\nc"])
+    texts = read_texts(devnet, trade_id)
+    assert len(texts) == 1
+
+
+@mark_open_bug("L1")
+def test_such_a_row_is_refused_behind_the_unrecorded_rows_of_other_trades(devnet: Devnet) -> None:
+    trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
+    submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
+    trade_ids = [*(uuid4().hex for _ in range(8)), trade_id]
+    rows = [{"kind": "payment_release", "trade_id": it, "payload": "a\nb\nc"} for it in trade_ids]
+    submit_rows(devnet, rows, f"--import-id={trade_id}")
     texts = read_texts(devnet, trade_id)
     require_promise(len(texts) == 1, f"the row has {len(texts)} records")

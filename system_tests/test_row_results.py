@@ -8,6 +8,8 @@ from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
 
+import pytest
+
 from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import find_free_port
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
@@ -210,7 +212,24 @@ def test_a_row_with_an_after_does_not_expire_before_the_timeout(devnet: Devnet) 
     assert 900 <= lifetime_s < 86_400
 
 
-def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: Devnet) -> None:
+#: Makes `getrandom` return the same bytes in every process.
+CONSTANT_RANDOM_SOURCE = """
+#include <string.h>
+long getrandom(void *buffer, size_t length, unsigned flags) {
+    memset(buffer, 7, length);
+    return length;
+}
+"""
+
+
+@pytest.mark.parametrize("has_equal_tags", [False, pytest.param(True, marks=mark_open_bug("L5"))])
+def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(
+    new_devnet: Devnet, has_equal_tags: bool
+) -> None:
+    devnet = new_devnet
+    (devnet.working_directory / "random.c").write_text(CONSTANT_RANDOM_SOURCE)
+    devnet.run_script("cc -shared -fPIC random.c -o random.so")
+    preload = "LD_PRELOAD=$PWD/random.so" * has_equal_tags
     devnet.environment["SOFTHSM2_CONF"] = str(devnet.working_directory / "tokens.conf")
     devnet.run_script(f"""
         mkdir tokens; echo "directories.tokendir = $PWD/tokens" > $SOFTHSM2_CONF
@@ -221,10 +240,11 @@ def test_a_row_is_new_in_one_of_two_runs_with_a_token_and_equal_clocks(devnet: D
     output = devnet.run_script(f"""
         now=$(date '+%F %T')
         for run in 1 2; do
-            FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f "$now" \\
+            {preload} FAKETIME_DONT_FAKE_MONOTONIC=1 faketime -f "$now" \\
                 kiravale submit --file {path} --key '{uri}' --json | jq .new_count
         done""")
-    assert output.split() == ["1", "0"]
+    assert output.split()[0] == "1"
+    require_promise(output.split() == ["1", "0"], f"the counts of new rows are {output.split()}")
 
 
 def test_a_row_with_the_id_of_a_rejection_is_a_conflict_behind_a_failure_too(
@@ -272,7 +292,68 @@ def test_a_rejected_row_needs_no_key_of_its_removed_recipient(new_devnet: Devnet
     assert results == first_results
 
 
-@mark_open_bug("K974")
+def test_a_refused_row_needs_no_key_of_its_removed_recipient(new_devnet: Devnet) -> None:
+    """K941."""
+    devnet, rows = new_devnet, list[Row]()
+    options = (register_key(devnet, 0), "--recipients=auditor-0")
+    register_auditor_key(devnet, "auditor-0")
+    for cause in ["stream", "after", "earlier rejection", "conflict"]:
+        failing = build_row(cause, stream=cause, expected_version=7 * (cause != "conflict"))
+        submit_rows(
+            devnet, [failing | {"payload": "other"} if cause == "conflict" else failing], *options
+        )
+        refused = build_row(f"{cause} refused", after=failing["request_id"])
+        if cause in ("stream", "conflict"):
+            refused = build_row(f"{cause} refused", stream=cause)
+        rows += [failing] * (cause != "earlier rejection")
+        rows += [refused, build_row(f"{cause} last", after=refused["request_id"])]
+    _, first_results = submit_rows(devnet, rows, *options)
+    assert [it["position"] for it in first_results] == [None] * len(rows)
+    pass_action(devnet, "propose", "remove-auditor", "auditor-0")
+    process, results = submit_rows(devnet, rows, *options)
+    assert results == first_results, process.stderr
+    process, results = submit_rows(devnet, [*rows, build_row("new")], *options)
+    assert "was not submitted" in process.stderr
+
+
+@pytest.mark.parametrize("is_same_trade", [False, True])
+@pytest.mark.parametrize(
+    "has_streams", [(True, True), (True, False), (False, True), (False, False)]
+)
+def test_an_after_that_names_a_conflicting_row_fails_if_either_is_an_update(
+    devnet: Devnet, has_streams: tuple[bool, bool], is_same_trade: bool
+) -> None:
+    """K984."""
+    name = f"conflicting {has_streams} {is_same_trade}"
+    first, second = (
+        build_row(f"{name} {index * (not is_same_trade)}")
+        | ({"stream": f"{name} {index}"} if has_stream else {})
+        for index, has_stream in enumerate(has_streams)
+    )
+    submit_rows(devnet, [first | {"payload": "other"}])
+    _, results = submit_rows(devnet, [first, second | {"after": first["request_id"]}])
+    assert "conflict_position" in results[0]
+    assert (results[1]["position"] is None) == any(has_streams), results
+
+
+def test_a_chain_across_trades_ends_at_its_rejected_row_for_good(devnet: Devnet) -> None:
+    rows: list[Row] = []
+    for index in range(40):
+        name = f"ended-{index // 2}"
+        row = build_row(name)
+        if index % 4 == 0:
+            row |= {"stream": name, "expected_version": 7 * (index == 12)}
+        rows.append(row | {"after": rows[-1]["request_id"]} if rows else row)
+    process, results = submit_rows(devnet, rows)
+    assert process.returncode == 5, process.stderr
+    assert [it["position"] is not None for it in results] == [it < 12 for it in range(40)]
+    # Each refused row is still new, although its predecessor is now recorded.
+    for row in rows[13:17]:
+        del row["after"]
+        process, results = submit_rows(devnet, [row])
+        assert (process.returncode, results[0]["is_new"]) == (0, True), process.stderr
+
+
 def test_updates_chained_by_after_across_trades_share_blocks(devnet: Devnet) -> None:
     rows: list[Row] = []
     for index in range(100):
@@ -285,4 +366,4 @@ def test_updates_chained_by_after_across_trades_share_blocks(devnet: Devnet) -> 
     entries = map(json.loads, devnet.run_command("kiravale", "export").splitlines())
     heights = {it["position"]: it["height"] for it in entries}
     block_count = len({heights[it] for it in positions})
-    require_promise(block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks")
+    assert block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks"

@@ -13,4 +13,4 @@
 **Test.** `test_an_after_that_names_a_rejected_row_fails_only_its_row` in `system_tests/test_row_results.py`, which was the expected failure, and the seeded
 `system_tests/test_file_model.py`.
 
-**Cost.** A row waits one commit for an `after` in another trade that updates a stream, or follows such a row. [K974](bug-k974-chain-of-updates-is-serial.md) has the figures.
+**Cost.** A row waited one commit for an `after` in another trade that updates a stream, until [K974](bug-k974-chain-of-updates-is-serial.md) linked it.

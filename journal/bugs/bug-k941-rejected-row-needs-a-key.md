@@ -6,8 +6,9 @@
 
 **Cause.** `check_recipients` required a key for each row without a record.
 
-**Fix.** A rejected row, and the rows behind it in its trade, need none. By reading, a row that is refused only through its stream or its `after` still does.
+**Fix.** If a key is missing, the command derives which rows the ledger's rejections and conflicts refuse, through their trades, streams and `after`s. Those need no key, and are not signed.
+The first fix covered only the rows behind a rejection in their trade.
 
-**Test.** `test_a_rejected_row_needs_no_key_of_its_removed_recipient` in `system_tests/test_row_results.py`, which fails without the fix.
+**Tests.** `test_a_rejected_row_needs_no_key_of_its_removed_recipient` and `test_a_refused_row_needs_no_key_of_its_removed_recipient` in `system_tests/test_row_results.py`, which fail without their fixes.
 
-**Cost.** One more look-up in that case.
+**Cost.** In that case, two more look-ups and the certificate of each recorded update (unmeasured).

@@ -26,7 +26,7 @@ pub use self::capacity::compute_waiting_share;
 use crate::connection::Identity;
 use crate::encryption::EncryptionError;
 use crate::evidence::submit_evidence;
-use crate::ordering::{Admission, Chains, Dependency, ResultSender, Scope};
+use crate::ordering::{Admission, Chains, Dependency, PendingRow, ResultSender, Scope};
 use crate::reads::Reader;
 use crate::submission::{Job, Recipient, SignedRecord, SubmissionTask};
 use crate::validator_client::ConnectionPool;
@@ -276,7 +276,19 @@ impl Client {
             let submission = self.queue_unordered_record(record).await?;
             return Ok(Submission { record: expected, ignores_line_ends: is_text, ..submission });
         }
-        self.queue_chained_record(record, Scope::Row { is_text, is_refused: false }).await
+        self.queue_chained_record(record, Scope::Row { is_text, is_refused: false }, None).await
+    }
+
+    /// Like [`Client::start_row_submission`], for a row whose `after` is `named_row`. It may be sent before that
+    /// has a result, and can never commit if that fails.
+    pub async fn start_linked_row(
+        &self,
+        record: Record,
+        is_text: bool,
+        named_row: PendingRow,
+    ) -> Result<Submission, Error> {
+        let scope = Scope::Row { is_text, is_refused: false };
+        self.queue_chained_record(record, scope, Some(named_row)).await
     }
 
     /// Like [`Client::start_row_submission`], for a row that is not sent. It ends like one behind a failed
@@ -286,7 +298,7 @@ impl Client {
         record: Record,
         is_text: bool,
     ) -> Result<Submission, Error> {
-        self.queue_chained_record(record, Scope::Row { is_text, is_refused: true }).await
+        self.queue_chained_record(record, Scope::Row { is_text, is_refused: true }, None).await
     }
 
     /// Queues a record without streams, as a call that the `after` of no update names.

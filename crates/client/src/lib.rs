@@ -73,6 +73,7 @@ pub use json_line::write_single_line_json;
 pub use kiravale_proto::v1::{RefusalReason, RejectionReason};
 pub use kiravale_types::status::{PeerStatus, Phase};
 pub use kiravale_types::stream::{PendingReassignment, StreamUpdate, Writers};
+pub use ordering::PendingRow;
 pub use outages::OutageEvent;
 pub use outcome::Submission;
 pub use progress::{limit_stall, measure_received_bytes};

@@ -84,7 +84,7 @@ impl BatchCall {
         let Self { client, signing_permits, state } = self;
         let (admission, mut result_sender) = match state? {
             CallState::Ordered(record) => {
-                return client.queue_chained_record(record, Scope::Ordered).await;
+                return client.queue_chained_record(record, Scope::Ordered, None).await;
             }
             CallState::Unordered(admission, sender) if !admission.record.streams.is_empty() => {
                 return client.queue_update(admission, *sender, signing_permits).await;

@@ -13,7 +13,7 @@ use tokio::task::{JoinSet, unconstrained, yield_now};
 
 use super::{CallPermit, Client, Record, Shared};
 use crate::ordering::{
-    AddedCall, EntryGuard, Prerequisites, Refusal, ResultSender, RowPredecessors, Scope,
+    AddedCall, EntryGuard, PendingRow, Prerequisites, Refusal, ResultSender, RowPredecessors, Scope,
 };
 use crate::outcome::Outcome;
 use crate::{Error, Submission};
@@ -26,6 +26,7 @@ impl Client {
         &self,
         mut record: Record,
         scope: Scope,
+        named_row: Option<PendingRow>,
     ) -> Result<Submission, Error> {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
         let (caller, mut submission) = Submission::open_channel();
@@ -34,7 +35,7 @@ impl Client {
             let _guard = call_order.lock();
             // The first poll enters the semaphore's queue.
             permit.clone().now_or_never();
-            chains.add_call(scope, &record, caller)
+            chains.add_call(scope, &record, named_row, caller)
         };
         submission.is_retry = entry.is_none();
         submission.ignores_line_ends = scope.ignores_line_ends();

@@ -72,6 +72,43 @@ mod tests {
 
     use super::*;
 
+    const CONTENT: EncryptedContent =
+        EncryptedContent { plaintext: b"EUR 100", name_checksum: [0; 4], recipient_count: 2 };
+    const REQUEST_ID: RequestId = RequestId([1; 16]);
+
+    /// Returns an entry from time 0.
+    fn build_first_entry(expires_at: Timestamp) -> Entry {
+        let content = RequestContent {
+            request_id: REQUEST_ID,
+            expires_at,
+            ..TestConsortium::build_content(0, b"")
+        };
+        let request = TestConsortium::new(4, 1).sign_request(0, &content);
+        Entry { position: Position(0), height: Height(1), timestamp: Timestamp(0), request }
+    }
+
+    #[test]
+    #[should_panic(expected = "K680")]
+    fn a_tag_excludes_every_other_content() {
+        let keys = [EncryptionKey::from_bytes([1; 32])];
+        let entry = build_first_entry(CONTENT.add_tag(Timestamp(300_000), REQUEST_ID, &keys[0]));
+        for amount in 1000..11_000 {
+            let plaintext = format!("EUR {amount}");
+            let other = EncryptedContent { plaintext: plaintext.as_bytes(), ..CONTENT };
+            assert!(other.is_excluded(&entry, &keys), "K680: the tag matches {plaintext:?}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "K950")]
+    fn an_untagged_request_with_a_long_lifetime_excludes_no_content() {
+        let keys = [EncryptionKey::from_bytes([1; 32])];
+        for expires_at in (600_000..600_000 + MARKER_MODULUS_MS).map(Timestamp) {
+            let is_excluded = CONTENT.is_excluded(&build_first_entry(expires_at), &keys);
+            assert!(!is_excluded, "K950: {expires_at:?} counts as a tag");
+        }
+    }
+
     #[test]
     fn a_tag_never_excludes_its_content_and_excludes_nearly_all_other() {
         let mut rng = StdRng::seed_from_u64(680);
@@ -84,7 +121,7 @@ mod tests {
         let original = build_content(b"EUR 100", [0; 4]);
         let others = [build_content(b"EUR 101", [0; 4]), build_content(b"EUR 100", [1; 4])];
         let (consortium, mut match_count) = (TestConsortium::new(4, 1), 0);
-        for _ in 0..2_000 {
+        for _ in 0..10_000 {
             let (request_id, now) =
                 (RequestId(rng.random()), Timestamp(rng.random_range(1 << 20..1 << 42)));
             let build_entry = |expires_at, timestamp| {
@@ -105,6 +142,9 @@ mod tests {
             let untagged = build_entry(min_expiry, Timestamp(now.0 - rng.random_range(0..20_000)));
             assert!(!original.is_excluded(&untagged, &keys), "a request of 0.4.0 has no tag");
         }
-        assert!(match_count < 12, "{match_count} of 4,000 other contents match, expected about 4");
+        assert!(
+            match_count < 40,
+            "{match_count} of 20,000 other contents match, expected about 20"
+        );
     }
 }

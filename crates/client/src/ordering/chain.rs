@@ -25,7 +25,7 @@ pub(super) struct Chain {
     entries: BTreeMap<u64, Entry>,
     /// The last entry with each id. Updates that differ can share one.
     numbers: HashMap<RequestId, u64>,
-    /// Whether any record so far has updated a stream.
+    /// Whether any record so far has updated a stream, or followed a row of another chain.
     has_updates: bool,
     /// Every entry below this number has gone to its submitter.
     sent_end: u64,
@@ -180,6 +180,26 @@ impl Chain {
         self.sent_end = self.sent_end.min(number);
         self.entries.insert(number, entry);
         self.numbers.insert(request_id, number);
+    }
+
+    /// Returns a dependency that only the request of the pending entry with `request_id` satisfies.
+    pub fn find_unique_link(&self, request_id: RequestId) -> Option<Dependency> {
+        let entry = self.entries.get(self.numbers.get(&request_id)?)?;
+        let link = RequestId::new_link(request_id, entry.dependency.after);
+        (entry.has_unique_after && !entry.is_recorded)
+            .then_some(Dependency { after: Some(link), hint: Some(request_id) })
+    }
+
+    /// Replaces the own `after` of the last entry `number` by `link` into another chain, or else by a random label.
+    pub fn set_unique_after(&mut self, number: u64, link: Option<Dependency>) {
+        let entry = self.entries.get_mut(&number).expect("it is the last entry");
+        entry.dependency = link.unwrap_or(Dependency { after: Some(generate_label()), hint: None });
+        (entry.has_unique_after, self.has_updates) = (true, true);
+    }
+
+    /// Makes the pending entry `number` get a new `after`. Another copy of its predecessor is recorded.
+    pub fn break_link(&mut self, number: u64) {
+        self.broken_numbers.extend(self.contains_entry(number).then_some(number));
     }
 
     /// Makes entry `number` the successor of an earlier one, and returns its dependency.

@@ -13,6 +13,7 @@ mod ordered_streams;
 mod prerequisites;
 mod recent_map;
 mod refused_updates;
+mod row_links;
 mod updates;
 mod version_waiters;
 mod wait_graph;
@@ -34,6 +35,7 @@ use self::chain::{Chain, SignedRequest};
 use self::ordered_streams::OrderedStreams;
 pub(crate) use self::prerequisites::{Prerequisites, RowPredecessors};
 use self::refused_updates::{RefusedUpdate, RefusedUpdates};
+pub use self::row_links::PendingRow;
 pub(crate) use self::updates::{Progress, ResultSender};
 use self::updates::{UpdateIndex, UpdateResult};
 use self::version_waiters::VersionWaiters;
@@ -148,11 +150,12 @@ impl Chains {
         })
     }
 
-    /// Registers a call, whose chain sends an outcome to `caller`.
+    /// Registers a call, whose chain sends an outcome to `caller`. The `after` of a row may be `named_row`.
     pub fn add_call(
         self: &Arc<Self>,
         scope: Scope,
         record: &Record,
+        named_row: Option<PendingRow>,
         caller: oneshot::Sender<Outcome>,
     ) -> AddedCall {
         let state = &mut *self.state.lock();
@@ -185,7 +188,10 @@ impl Chains {
             state.rows.insert_call(&record.streams, &sender.call);
             update = Some((sender, rows));
         }
-        let entry = self.add_entry(state, key, scope, record, prerequisites, caller);
+        let mut entry = self.add_entry(state, key, scope, record, prerequisites, caller);
+        if let (Some(entry), Some(after), Some(row)) = (&mut entry, record.after, named_row) {
+            self.link_row(state, entry, after, row);
+        }
         AddedCall { entry, validity: record.check_after(), update }
     }
 

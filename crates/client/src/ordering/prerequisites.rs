@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kiravale_types::RequestId;
 use tokio::sync::oneshot;
 
 use super::BatchOrder;
@@ -15,6 +16,8 @@ use crate::outcome::Outcome;
 pub(crate) struct Prerequisites {
     /// The outcomes of earlier entries of its chain. A failure of those removes it from the chain.
     pub(super) earlier_outcomes: Vec<oneshot::Receiver<Outcome>>,
+    /// The result of the row that its `after` names: see [`super::PendingRow`].
+    pub(super) named_row: Option<oneshot::Receiver<RequestId>>,
     /// The rows that are not in its chain.
     rows: RowPredecessors,
 }
@@ -29,6 +32,7 @@ pub(crate) struct RowPredecessors {
 impl Prerequisites {
     pub fn is_empty(&self) -> bool {
         self.earlier_outcomes.is_empty()
+            && self.named_row.is_none()
             && self.rows.competitors.is_empty()
             && self.rows.bases.is_empty()
     }
@@ -37,6 +41,11 @@ impl Prerequisites {
     pub async fn await_admission(self) -> bool {
         for outcome in self.earlier_outcomes {
             _ = outcome.await;
+        }
+        if let Some(recorded_link) = self.named_row
+            && recorded_link.await.is_err()
+        {
+            return false;
         }
         self.rows.await_results().await
     }

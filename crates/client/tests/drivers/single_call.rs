@@ -49,6 +49,14 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "start_row_submission" => {
             _ = client.start_row_submission(record, false, false).await?.await?
         }
+        "start_linked_row" => {
+            let (sender, recorded_link) = tokio::sync::oneshot::channel();
+            _ = sender.send(request.compute_link());
+            let named_row =
+                kiravale_client::PendingRow { trade_id: trade_id.into(), recorded_link };
+            let row = record.with_after(request_key.request_id);
+            client.start_linked_row(row, false, named_row).await?.await?;
+        }
         "start_refused_row" => {
             let row = record.with_stream(kiravale_client::StreamUpdate::new("refused"));
             let outcome = client.start_refused_row(row, false).await?.await;

@@ -1,15 +1,21 @@
-//! Holds back a row whose `after` names a row of another trade that may still be refused.
+//! Decides when a row is sent whose `after` names a row of another trade that may still fail.
 //!
 //! A refused row has no entry, so validators would let its successor wait until that expires. And a row that
-//! was sent could commit later, once its `after` is recorded by other means, so it could not be reported as
-//! not recorded. The rows that follow a held row in its trade or stream are held too, which keeps their order.
+//! was sent with that id could commit later, once its `after` is recorded by other means, so it could not be
+//! reported as not recorded. The successor is therefore linked to the pending request of that row, or else
+//! held. The rows that follow a held row in its trade or stream are held too, which keeps their order.
 
 use std::collections::{HashMap, HashSet};
 
-use kiravale_client::Record;
-use kiravale_types::RequestId;
+use kiravale_client::{Error, PendingRow, Record};
+use kiravale_types::{CommitCertificate, RequestId};
+use tokio::sync::oneshot;
 
 use super::row_states::RowState;
+
+/// Further rows are linked only once this many have their results. If another run records one of them first, each
+/// later one takes a commit of its own, and must not expire meanwhile.
+const MAX_LINK_COUNT: usize = 128;
 
 /// `T` is the caller's data of a row.
 pub struct Admission<'a, T> {
@@ -26,6 +32,10 @@ pub struct Admission<'a, T> {
     is_release_due: bool,
     /// For each trade, the number of its rows that may fail or have failed.
     fallible_counts: HashMap<String, usize>,
+    /// The linked rows without a result.
+    linked_ids: HashSet<RequestId>,
+    /// The rows that were linked since `linked_ids` was empty.
+    link_count: usize,
     /// In file order.
     held_rows: Vec<(Record, RowState, T)>,
     held_trades: HashSet<String>,
@@ -37,17 +47,47 @@ pub struct AdmittedRow<T> {
     pub record: Record,
     /// Whether its `after` is not recorded, so that it must fail without being sent.
     pub is_refused: bool,
+    /// Its `after`, if it is linked to that.
+    pub named_row: Option<PendingRow>,
     pub data: T,
 }
 
 enum Predecessor {
     /// It is held, or may fail.
-    Undecided {
-        trade_id: String,
-    },
+    Undecided(UndecidedRow),
     /// Its id has a record, or will have one unless the run fails.
     Recorded,
+    /// It has no streams, and its id has a record with other content. Only an update fails behind it.
+    PlainConflict,
     Unrecorded,
+}
+
+struct UndecidedRow {
+    trade_id: String,
+    state: RowState,
+    is_update: bool,
+    is_held: bool,
+    /// For each linked row, whether it is an update, and the sender of its [`PendingRow::recorded_link`].
+    successors: Vec<(bool, oneshot::Sender<RequestId>)>,
+}
+
+impl Predecessor {
+    /// Returns whether a row may follow this one, unless that depends on a pending result.
+    fn admits_successor(&self, is_update: bool) -> Option<bool> {
+        match self {
+            Self::Undecided(row) => (row.has_plain_record() && !is_update).then_some(true),
+            Self::Recorded => Some(true),
+            Self::PlainConflict => Some(!is_update),
+            Self::Unrecorded => Some(false),
+        }
+    }
+}
+
+impl UndecidedRow {
+    /// Such a row is no part of its trade's order.
+    fn has_plain_record(&self) -> bool {
+        self.state == RowState::Recorded && !self.is_update
+    }
 }
 
 impl<'a, T> Admission<'a, T> {
@@ -59,6 +99,8 @@ impl<'a, T> Admission<'a, T> {
             has_failure: false,
             is_release_due: false,
             fallible_counts: HashMap::new(),
+            linked_ids: HashSet::new(),
+            link_count: 0,
             held_rows: Vec::new(),
             held_trades: HashSet::new(),
             held_streams: HashSet::new(),
@@ -73,24 +115,43 @@ impl<'a, T> Admission<'a, T> {
         data: T,
     ) -> Option<AdmittedRow<T>> {
         if self.predecessor_ids.is_empty() {
-            return Some(AdmittedRow { record, is_refused: false, data });
+            return Some(AdmittedRow { record, is_refused: false, named_row: None, data });
         }
         let Record { request_id, trade_id, streams, .. } = &record;
         // A request whose id has an entry gets that, whatever its `after` is.
         let after = record.after.filter(|_| state == RowState::Absent);
-        let predecessor = after.and_then(|id| self.predecessors.get(&id));
-        // The client links the rows of one trade.
-        let is_held = matches!(predecessor, Some(Predecessor::Undecided { trade_id: it }) if it != trade_id)
-            || self.held_trades.contains(trade_id)
+        let is_update = !streams.is_empty();
+        let predecessor = after.and_then(|id| self.predecessors.get_mut(&id));
+        let is_admitted = predecessor.as_ref().and_then(|it| it.admits_successor(is_update));
+        let mut is_held = self.held_trades.contains(trade_id)
             || streams.iter().any(|it| self.held_streams.contains(&it.name));
-        let is_refused = matches!(predecessor, Some(Predecessor::Unrecorded));
-        let may_fail = !streams.is_empty()
+        let mut named_row = None;
+        // The client links the rows of one trade.
+        if let (Some(Predecessor::Undecided(row)), None) = (predecessor, is_admitted)
+            && (row.trade_id != *trade_id || row.has_plain_record())
+        {
+            is_held |=
+                row.is_held || row.state != RowState::Absent || self.link_count == MAX_LINK_COUNT;
+            if !is_held {
+                let (sender, recorded_link) = oneshot::channel();
+                row.successors.push((is_update, sender));
+                named_row = Some(PendingRow { trade_id: row.trade_id.clone(), recorded_link });
+                self.linked_ids.insert(*request_id);
+                self.link_count += 1;
+            }
+        }
+        let may_fail = is_update
             || state == RowState::Rejected
             || self.fallible_counts.contains_key(trade_id)
-            || (after.is_some() && !matches!(predecessor, Some(Predecessor::Recorded)));
+            || (after.is_some() && is_admitted != Some(true));
         if self.predecessor_ids.contains(request_id) {
-            let predecessor = match state != RowState::Recorded && (is_held || may_fail) {
-                true => Predecessor::Undecided { trade_id: trade_id.clone() },
+            // A recorded id may have other content.
+            let predecessor = match state == RowState::Recorded || is_held || may_fail {
+                true => {
+                    let (trade_id, successors) = (trade_id.clone(), Vec::new());
+                    let row = UndecidedRow { trade_id, state, is_update, is_held, successors };
+                    Predecessor::Undecided(row)
+                }
                 false => Predecessor::Recorded,
             };
             self.predecessors.insert(*request_id, predecessor);
@@ -107,12 +168,19 @@ impl<'a, T> Admission<'a, T> {
             }
             *self.fallible_counts.entry(trade_id.clone()).or_default() += 1;
         }
-        Some(AdmittedRow { record, is_refused, data })
+        Some(AdmittedRow { record, is_refused: is_admitted == Some(false), named_row, data })
     }
 
-    /// Takes the result of the row with `request_id`. With `has_record`, its id has a record, and with `is_success`, that is the row's.
-    pub fn complete_row(&mut self, request_id: RequestId, has_record: bool, is_success: bool) {
-        self.has_failure |= !is_success;
+    /// Takes the outcome of the row with `request_id`.
+    pub fn complete_row(
+        &mut self,
+        request_id: RequestId,
+        outcome: &Result<CommitCertificate, Error>,
+    ) {
+        self.has_failure |= outcome.is_err();
+        if self.linked_ids.remove(&request_id) && self.linked_ids.is_empty() {
+            self.link_count = 0;
+        }
         if let Some(trade_id) = self.fallible_rows.remove(&request_id).filter(|_| !self.has_failure)
         {
             let count =
@@ -122,12 +190,20 @@ impl<'a, T> Admission<'a, T> {
                 self.fallible_counts.remove(&trade_id);
             }
         }
-        let Some(predecessor @ Predecessor::Undecided { .. }) =
-            self.predecessors.get_mut(&request_id)
-        else {
-            return;
+        let Some(predecessor) = self.predecessors.get_mut(&request_id) else { return };
+        let Predecessor::Undecided(row) = predecessor else { return };
+        let (successors, record) = (std::mem::take(&mut row.successors), find_record(outcome));
+        *predecessor = match (outcome, record) {
+            (Ok(_), _) => Predecessor::Recorded,
+            (_, Some(_)) if !row.is_update => Predecessor::PlainConflict,
+            _ => Predecessor::Unrecorded,
         };
-        *predecessor = if has_record { Predecessor::Recorded } else { Predecessor::Unrecorded };
+        for (is_update, sender) in successors {
+            if let (Some(record), Some(true)) = (record, predecessor.admits_successor(is_update)) {
+                // The successor may have its result already.
+                _ = sender.send(record.entry.request.compute_link());
+            }
+        }
         self.is_release_due = true;
     }
 
@@ -140,5 +216,14 @@ impl<'a, T> Admission<'a, T> {
         self.held_streams.clear();
         let rows = std::mem::take(&mut self.held_rows).into_iter();
         rows.filter_map(|(record, state, data)| self.admit_row(record, state, data)).collect()
+    }
+}
+
+/// Returns the record that has the row's id, whatever its content is.
+fn find_record(outcome: &Result<CommitCertificate, Error>) -> Option<&CommitCertificate> {
+    match outcome {
+        Ok(certificate) => Some(certificate),
+        Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none() => Some(it),
+        Err(_) => None,
     }
 }

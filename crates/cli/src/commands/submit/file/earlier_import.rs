@@ -3,6 +3,7 @@
 use std::convert::identity;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use kiravale_client::record_file::{EarlierImport, Import, RowError};
 
 use super::input::{Input, RowErrors, read_rows};
@@ -26,6 +27,10 @@ pub async fn check_earlier_import(
     let mut earlier = EarlierImport::default();
     for row in read_rows(file)? {
         earlier.add_row(&row?);
+    }
+    let trades = earlier.list_searched_trades();
+    for page in try_join_all(trades.iter().map(|it| lookup.read_first_page(it))).await? {
+        page.entries.iter().for_each(|it| earlier.add_record(&it.entry.request));
     }
     let origins = lookup.find_records(&earlier.list_row_ids(), identity).await?;
     let scoped_states = lookup.find_recorded_ids(&earlier.list_scoped_ids(&origins)).await?;

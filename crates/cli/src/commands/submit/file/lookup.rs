@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
-use kiravale_client::{Error, RequestOrigin};
+use futures::TryStreamExt;
+use futures::future::{ready, try_join_all};
+use kiravale_client::{Error, RequestOrigin, Timeline};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
 use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
@@ -66,6 +67,15 @@ impl<'a> Lookup<'a> {
             window.record_response(0, size_of_val(round), started_at.elapsed());
         }
         Ok(results)
+    }
+
+    /// Returns the first page of the timeline of `trade_id` that has an entry.
+    pub async fn read_first_page(&self, trade_id: &str) -> Result<Timeline> {
+        let read = || async {
+            let pages = self.connection.client.read_timeline(trade_id, Position(0));
+            pages.try_filter(|it| ready(!it.entries.is_empty())).try_next().await
+        };
+        Ok(self.retry_read(read).await?.unwrap_or_default())
     }
 
     async fn find_chunk(

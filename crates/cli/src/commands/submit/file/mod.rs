@@ -10,6 +10,7 @@ mod scheduler;
 mod signer;
 mod window;
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -113,9 +114,10 @@ pub async fn submit_file(
     // A timeout reports the last failure of this client.
     connection.client = Client::new(connection.consortium.clone(), signer.clone(), config)?;
     let connection = &connection;
+    let mut refused_indexes = HashSet::new();
     if is_encrypted {
         let result = recipients::check_recipients(connection, &file, &checked).await;
-        result.with_context(|| format!("{path:?} was not submitted"))?;
+        refused_indexes = result.with_context(|| format!("{path:?} was not submitted"))?;
     }
     if let Some(import) = &checked.import {
         let result = earlier_import::check_earlier_import(connection, &file, import).await;
@@ -125,22 +127,23 @@ pub async fn submit_file(
     let (rejected_count, mut rejections) = (checked.has_streams.then_some(0), RowErrors::default());
     let mut summary = Summary { row_count, rejected_count, ..Summary::default() };
     let (mut has_conflict, mut certified_count) = (false, 0u64);
-    let result = submit_rows(&file, connection, &signer, &checked, &states, |result| {
-        has_conflict |= result.conflict_position.is_some();
-        if let Some(message) = result.rejection.clone() {
-            *summary.rejected_count.get_or_insert(0) += 1;
-            rejections.push_error(&RowError { line_number: result.line, message });
-        } else {
-            certified_count += 1;
-            summary.new_count += u64::from(result.is_new);
-            summary.existing_count += u64::from(!result.is_new);
-        }
-        if let Some(results) = &mut results {
-            serde_json::to_writer(&mut *results, &result)?;
-            results.write_all(b"\n")?;
-        }
-        Ok(())
-    });
+    let result =
+        submit_rows(&file, connection, &signer, &checked, &states, &refused_indexes, |result| {
+            has_conflict |= result.conflict_position.is_some();
+            if let Some(message) = result.rejection.clone() {
+                *summary.rejected_count.get_or_insert(0) += 1;
+                rejections.push_error(&RowError { line_number: result.line, message });
+            } else {
+                certified_count += 1;
+                summary.new_count += u64::from(result.is_new);
+                summary.existing_count += u64::from(!result.is_new);
+            }
+            if let Some(results) = &mut results {
+                serde_json::to_writer(&mut *results, &result)?;
+                results.write_all(b"\n")?;
+            }
+            Ok(())
+        });
     let mut signals = StopSignals::install()?;
     let result = tokio::select! {
         result = result => result,
@@ -175,6 +178,7 @@ async fn submit_rows(
     signer: &RunSigner,
     checked: &CheckedFile,
     states: &RowStates,
+    refused_indexes: &HashSet<usize>,
     mut handle_outcome: impl FnMut(RowResult) -> Result<()>,
 ) -> Result<()> {
     let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
@@ -190,7 +194,8 @@ async fn submit_rows(
     let mut scheduler = Scheduler::new(row_senders.len(), window_bytes);
     let mut rows = read_rows(file)?.enumerate().fuse();
     let mut admission = Admission::new(&checked.predecessor_ids);
-    let send_row = |row: AdmittedRow<RowJob>| {
+    let send_row = |mut row: AdmittedRow<RowJob>| {
+        row.is_refused |= refused_indexes.contains(&row.data.index);
         // A client that has ended has sent its failure, which ends the loop.
         let _ = row_senders[row.data.assignment.client_index].send(row);
     };
@@ -217,9 +222,7 @@ async fn submit_rows(
         let outcome = connection.limit_wait(outcomes.recv()).await?;
         let (index, assignment, outcome) = outcome.expect("`outcome_sender` is not dropped");
         let line_number = checked.rows[index].line_number;
-        let is_success = outcome.is_ok();
-        let has_record = is_success
-            || matches!(&outcome, Err(Error::Conflict(it)) if it.entry.request.get_rejection().is_none());
+        admission.complete_row(states.get_request_id(checked.rows[index].request_id), &outcome);
         let unrecorded = RowResult {
             line: line_number,
             request_id: checked.rows[index].request_id,
@@ -258,8 +261,6 @@ async fn submit_rows(
             },
             Err(error) => bail!("line {line_number}: {error}"),
         })?;
-        let request_id = states.get_request_id(checked.rows[index].request_id);
-        admission.complete_row(request_id, has_record, is_success);
         if outcomes.is_empty() {
             admission.release_rows().into_iter().for_each(send_row);
         }
@@ -285,9 +286,12 @@ fn choose_homes(connection: &Connection, checked: &CheckedFile) -> Vec<Option<Va
 }
 
 async fn start_row(client: &Client, row: AdmittedRow<&RowJob>) -> Result<Submission, Error> {
-    let AdmittedRow { record, is_refused, data: &RowJob { state, is_text, .. } } = row;
+    let AdmittedRow { record, is_refused, named_row, data: &RowJob { state, is_text, .. } } = row;
     if is_refused {
         return client.start_refused_row(record, is_text).await;
+    }
+    if let Some(named_row) = named_row {
+        return client.start_linked_row(record, is_text, named_row).await;
     }
     // A row without streams conflicts with a rejection, also behind a failure, and fails its trade.
     let is_conflict = state == RowState::Rejected && record.streams.is_empty();
@@ -308,8 +312,9 @@ async fn run_client(
         let outcome: Outcome = tokio::select! {
             biased;
             Some(outcome) = submissions.next() => outcome,
-            Some(AdmittedRow { record, is_refused, data }) = rows.recv() => {
-                let result = start_row(&client, AdmittedRow { record, is_refused, data: &data }).await;
+            Some(AdmittedRow { record, is_refused, named_row, data }) = rows.recv() => {
+                let row = AdmittedRow { record, is_refused, named_row, data: &data };
+                let result = start_row(&client, row).await;
                 let RowJob { index, assignment, .. } = data;
                 match result {
                     Ok(submission) => {
