@@ -28,6 +28,8 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The most requests of one verification job, so that several workers can share a backlog.
 const MAX_JOB_REQUEST_COUNT: usize = 256;
+/// A single request up to this length may skip the pool, where it would wait behind peers' batches.
+const MAX_INLINE_BYTES: usize = 16 << 10;
 
 /// The most requests of unknown authors that wait for a linearizable head.
 pub(super) const MAX_UNKNOWN_AUTHOR_COUNT: usize = 16_384;
@@ -143,6 +145,13 @@ impl Handlers {
                 false => AdmissionOutcome::Verified,
             });
         }
+        let tokens = admitted.iter().map(|(_, ticket)| &ticket.order_token);
+        // It must not overtake an earlier request of its session.
+        let is_inline = admitted.len() == 1
+            && permits.num_permits() <= MAX_INLINE_BYTES
+            && tokens.clone().all(|token| Arc::weak_count(token) == 0)
+            && self.flow_control.try_reserve_inline_verification();
+        let tokens: Vec<_> = tokens.map(Arc::downgrade).collect();
         let handlers = self.clone();
         let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) =
@@ -171,7 +180,12 @@ impl Handlers {
             let core = &handlers.context.core;
             core.metrics.stages.record_stage(Stage::IngressVerification, started_at.elapsed());
             core.submit_requests(requests, permits);
+            drop(tokens);
         };
+        if is_inline {
+            let results = unverified.iter().map(|it| it.verify(&self.context.ledger_id)).collect();
+            return handle_results(unverified, results);
+        }
         // A full pool drops the callback, and with it the tickets, which then send refusals.
         let _ = self.context.verification.verify_requests(unverified, handle_results);
     }

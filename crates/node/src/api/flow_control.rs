@@ -12,7 +12,7 @@ use kiravale_flow::{
 };
 use kiravale_network::task::yield_to_ready_tasks;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
-use kiravale_types::{MemberId, Request};
+use kiravale_types::{MemberId, Request, TokenBucket};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -25,6 +25,9 @@ use crate::common::metrics::AdmissionOutcome;
 const TRANSIT_PERMIT_COUNT: usize = MAX_TRANSIT_BYTES + MAX_REQUEST_BYTES;
 /// A shorter input delay changes no decision of [`Admission`].
 const MIN_REMEASURED_DELAY: Duration = Duration::from_millis(5);
+/// The requests that the API threads may verify themselves. Each takes several times as long as in the pool.
+const INLINE_VERIFICATIONS_PER_S: u64 = 100;
+const INLINE_VERIFICATION_BURST: Duration = Duration::from_millis(100);
 
 pub(super) struct FlowControl {
     admission: Mutex<Admission<(Request, Ticket), NoticeSender>>,
@@ -36,6 +39,7 @@ pub(super) struct FlowControl {
     input_delays: Mutex<Vec<Duration>>,
     /// One permit per byte that has left the queue, and that the core's status does not count yet.
     transit_permits: Arc<Semaphore>,
+    inline_verification_budget: Mutex<TokenBucket>,
 }
 
 impl FlowControl {
@@ -47,6 +51,10 @@ impl FlowControl {
             input_signals: (0..thread_count).map(|_| Notify::new()).collect(),
             input_delays: Mutex::new(vec![Duration::ZERO; thread_count]),
             transit_permits: Arc::new(Semaphore::new(TRANSIT_PERMIT_COUNT)),
+            inline_verification_budget: Mutex::new(TokenBucket::new(
+                INLINE_VERIFICATIONS_PER_S,
+                INLINE_VERIFICATION_BURST,
+            )),
         }
     }
 
@@ -83,6 +91,11 @@ impl FlowControl {
     pub fn push_request(&self, source: Source, request: Request, ticket: Ticket) -> bool {
         let (byte_count, now) = (request.as_bytes().len() as u64, self.read_clock());
         self.apply_input(|it| it.push_request(source, byte_count, (request, ticket), now)).is_ok()
+    }
+
+    /// Returns whether an API thread may verify one more request itself.
+    pub fn try_reserve_inline_verification(&self) -> bool {
+        self.inline_verification_budget.lock().try_take_tokens(1, self.read_clock())
     }
 
     pub fn is_overloaded(&self, status: &Status) -> bool {

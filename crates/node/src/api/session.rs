@@ -45,6 +45,7 @@ pub(super) struct Session {
     receiver: mpsc::UnboundedReceiver<Notice>,
     /// Its decisions count as open.
     reply_queue: ReplyQueue<Decided>,
+    order_token: Arc<()>,
     open_count: usize,
     open_bytes: usize,
     path_builder: PathBuilder,
@@ -63,6 +64,8 @@ pub(super) struct Ticket {
     pub arrived_at: Instant,
     /// Whether it is a sample of `stage_seconds`.
     pub is_traced: bool,
+    /// Its session's. Each request of that session in the verification pool holds a weak reference.
+    pub order_token: Arc<()>,
     tag: u64,
     byte_count: usize,
     charged_call: Weak<Call>,
@@ -172,6 +175,7 @@ impl Session {
             is_reported_idle: false,
             sender,
             receiver,
+            order_token: Arc::default(),
             open_count: 0,
             open_bytes: 0,
             path_builder: PathBuilder::default(),
@@ -380,6 +384,7 @@ impl Session {
         Ticket {
             arrived_at: Instant::now(),
             is_traced: false,
+            order_token: self.order_token.clone(),
             tag,
             byte_count,
             charged_call: self.charged_call.clone(),

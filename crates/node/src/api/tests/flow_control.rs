@@ -77,7 +77,6 @@ async fn queue_stays_bounded_while_commits_pause() {
 
 /// K894.
 #[tokio::test]
-#[should_panic(expected = "the request waits for the verification pool")]
 async fn small_request_commits_while_the_verification_pool_is_blocked() {
     let cluster = Cluster::start().await;
     let (client, api) = (cluster.create_client_without_timeout(0), &cluster.validators[0].api);
@@ -86,8 +85,7 @@ async fn small_request_commits_while_the_verification_pool_is_blocked() {
     let verification = &api.get_context().verification;
     verification.verify_requests(vec![cluster.sign_request(0, b"a")], block_pool).unwrap();
     let submission = client.submit_signed(cluster.sign_request(1, b"a"));
-    let outcome = tokio::time::timeout(Duration::from_millis(500), submission).await;
-    outcome.expect("the request waits for the verification pool").unwrap();
+    wait_for(submission).await.unwrap();
 }
 
 #[tokio::test]
@@ -106,9 +104,11 @@ async fn small_request_does_not_overtake_a_document_of_its_stream() {
             .push(client.submit_signed(cluster.sign_request(number.into(), &vec![1; byte_count])));
         wait_until(|| get_count(&cluster, AdmissionOutcome::Verified) == number).await;
     }
+    let other_stream = cluster.create_client_without_timeout(0);
+    wait_for(other_stream.submit_signed(cluster.sign_request(3, b"a"))).await.unwrap();
     drop(release);
     let outcomes = wait_for(join_all(submissions)).await;
-    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq([0, 1]));
+    assert!(outcomes.into_iter().map(|it| it.unwrap().entry.position.0).eq([1, 2]));
 }
 
 /// Each stream has more requests than one verification job takes.
