@@ -307,3 +307,18 @@ fn downlink_that_delivers_more_than_its_measurement_returns_to_the_configured_ra
     assert!((0..20).all(|_| run_interval(0, 0.3) <= 31.0));
     assert_eq!([0; 10].map(|delay_ms| run_interval(delay_ms, 0.4))[9], 100.0);
 }
+
+/// Send windows stop the growth of the queue before that shows a slower link.
+#[test]
+fn standing_queue_below_the_recent_rate_is_measured_before_it_counts_as_normal() {
+    let mut model = Model::new(1, 1.0, 0.8);
+    model.run_intervals(30);
+    model.offered_rate = 0.4 * CONFIGURED_RATE;
+    model.run_intervals(10);
+    for delay_ms in [0, 30, 60] {
+        model.added_signals.fill(build_signal(delay_ms, 0.0));
+        assert_eq!(model.run_intervals(1).min_estimate, CONFIGURED_RATE);
+    }
+    let estimate = model.run_intervals(17).min_estimate;
+    assert!(estimate < 1.05 * model.offered_rate, "estimate is {estimate}");
+}
