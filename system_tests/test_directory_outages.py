@@ -3,6 +3,8 @@
 import os
 import re
 import shutil
+import signal
+import subprocess
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -10,8 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
-from system_tests.support import Devnet, wait_until
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 
 OUTAGE_MESSAGE = 'see "A missing directory" in docs/runbooks.md'
 VALIDATORS = (0, 1, 2, 3)
@@ -195,16 +196,25 @@ def has_no_log_file(path: Path) -> bool:
     return not list(path.glob("*.log"))
 
 
-@mark_open_bug("K938")
-def test_over_f_validators_that_restart_with_their_returned_logs_vote(devnet: Devnet) -> None:
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_over_f_validators_that_restart_with_their_returned_logs_vote(
+    devnet: Devnet, stop_signal: signal.Signals
+) -> None:
     for validator in AFFECTED:
         devnet.require_vote(validator)
     with ExitStack() as stack:
+        processes = []
         for validator in AFFECTED:
             devnet.stop_devnet_validator(validator)
             exchange_directory(devnet, validator, "vote-log", "original", "substitute")
-            stack.enter_context(devnet.run_validator(validator))
+            option = f"--data-directory={devnet.get_data_directory(validator)}"
+            processes.append(stack.enter_context(subprocess.Popen([EXECUTABLE, "run", option])))
+            stack.callback(processes[-1].kill)
             devnet.require_vote(validator)
+        entry = devnet.submit_record("LC-1", "issued")["entry"]
+        for process in processes:
+            process.send_signal(stop_signal)
+            process.wait(TIMEOUT_S)
     with ExitStack() as stack:
         for validator in AFFECTED:
             exchange_directory(devnet, validator, "vote-log", "substitute", "original")
@@ -214,8 +224,11 @@ def test_over_f_validators_that_restart_with_their_returned_logs_vote(devnet: De
             output = devnet.run_script("kiravale status --json || true")
             return output if len(re.findall('"voting"|"rejoining"', output)) == 4 else None
 
-        phases = wait_until(read_final_phases)
-        require_promise(phases.count('"rejoining"') < len(AFFECTED), "over f validators rejoin")
+        assert '"rejoining"' not in wait_until(read_final_phases)
+        check_recovery(devnet, entry)
+        for validator in AFFECTED:
+            devnet.require_vote(validator)
+            assert not (devnet.get_data_directory(validator) / "vote-log-links").exists()
 
 
 def test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end(devnet: Devnet) -> None:

@@ -15,6 +15,31 @@ The mark is now copied too. The substitute's files are then renamed, because the
 
 **Cost.** One copy of the log at the return.
 
-**Still open.** A validator that is stopped before the mount cannot read below the mount point, and a `ledger/` is not copied. If over f validators do so at once, commits stop until they are unmounted again,
-as the runbook says. Refusing to start on an empty mount point would prevent that, but would also make every lost disk wait for its operator.
-`test_over_f_validators_that_restart_with_their_returned_logs_vote` is the expected failure.
+## A restart between the outage and the mount
+
+A process that started after the mount could not read below the mount point. It found the volume's outdated log and had to rejoin, so over f such validators stopped all commits.
+
+| Option | Verdict |
+|---|---|
+| Refuse to start on an empty mount point | Every lost disk would wait for its operator |
+| Open the hidden directory with `open_tree` or `open_by_handle_at` | Both need privileges |
+| Write the substitute's log to another path | Every tool and runbook names `vote-log/` |
+| Copy the log aside at a stop | It misses a crash |
+| **Keep hard links to the substitute's files in `vote-log-links/`** | Chosen |
+
+**Fix.** `storage/substitute_log.rs` creates the links if `vote-log/` is not the directory of the last vote. The log's thread renews or removes them at its start and after each rotation, before it reports a sync.
+A start copies the linked log to `vote-log/` only if all of these hold, and otherwise behaves as before:
+
+- `vote-log/` holds a log, and is not the directory of the last vote. So a deleted log or a restore still causes a Rejoin.
+- The links are those of the directory of the last vote, and form an intact log.
+- They were written after the files of `vote-log/`. The data volume may be back from a snapshot.
+
+Both copies now record their directory as that of the last vote at once, so a crash before the next vote changes nothing.
+
+**Tests.** `test_over_f_validators_that_restart_with_their_returned_logs_vote`, the former expected failure, now also with a kill. In `substitute_log/tests.rs`,
+`power_loss_during_or_after_the_copy_leaves_the_last_vote_or_a_lost_log` fails each write, fsync and rename of both copies.
+
+**Cost.** Five fsyncs per rotation of the log, unmeasured, and only in a substitute. A directory that replaces a lost one on the data volume counts as a substitute for good.
+
+**Limits.** A mount point on another file system than the data directory has no links. A crash during the copy can lose the log. A `ledger/` is not copied, because the peers have its blocks
+unless a quorum has hidden them at once. The runbook covers all three.

@@ -31,7 +31,8 @@ impl PartialCopy {
                 let (original, copy) = (source.join(path), staging.path().join(path));
                 if metadata.is_dir() {
                     fs::create_dir(copy)
-                } else if metadata.nlink() > 1 {
+                } else if metadata.nlink() > 1 && path.starts_with(DataDirectory::LEDGER_DIRECTORY)
+                {
                     // A preloaded segment, which nobody changes in place.
                     fs::hard_link(original, copy)
                 } else {
@@ -69,6 +70,8 @@ pub(super) fn replace_state(data_directory: &Path, backup: Option<&Path>) -> io:
     // Removing a link to a preloaded segment would change its ctime, which the other validators
     // take for an edit. Those links move here, and are deleted with the run's directory.
     let unused_links = create_sibling_directory(data_directory)?.keep();
+    // The validator would take its last log from these links.
+    ignore_missing(fs::remove_dir_all(data_directory.join(DataDirectory::LOG_LINK_DIRECTORY)))?;
     for name in STATE_DIRECTORIES {
         visit_tree(data_directory, Path::new(name), &mut |path, metadata| {
             let is_private = metadata.is_file() && metadata.nlink() == 1;

@@ -232,6 +232,8 @@ impl DataDirectory {
     pub const TRADE_INDEX_DIRECTORY: &str = "trade-index";
     /// The name of the directory that holds the vote log.
     pub const VOTE_LOG_DIRECTORY: &str = "vote-log";
+    /// The name of the directory that holds hard links to a vote log which a mount may hide.
+    pub const LOG_LINK_DIRECTORY: &str = "vote-log-links";
 
     /// Locks the directory at `path` and reads its configuration, genesis and key. It completes an
     /// interrupted restore.

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
 use super::hint_files::HintFiles;
-use super::last_vote_log::is_directory_of_last_vote;
+use super::last_vote_log::{is_directory_of_last_vote, record_copied_log};
 use super::log_lock::VoteLogLock;
 use crate::common::clock::read_boot_id;
 
@@ -114,7 +114,7 @@ impl DirectoryGuard {
         damage_log: &DamageLog,
         open_files: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let deleted_paths = self.release_replaced_directories()?;
+        let deleted_paths = self.release_replaced_directories(damage_log)?;
         self.bind_directories(disk)?;
         // Without unsynced blocks, the recovery itself would see only what a power loss leaves.
         deleted_paths.iter().for_each(|path| damage_log.record_file(path));
@@ -134,7 +134,7 @@ impl DirectoryGuard {
     }
 
     /// Returns the paths of the released directories that were deleted, and have no replacement.
-    fn release_replaced_directories(&self) -> Result<Vec<PathBuf>> {
+    fn release_replaced_directories(&self, damage_log: &DamageLog) -> Result<Vec<PathBuf>> {
         let mut directories = self.directories.lock();
         let (kept, replaced): (Vec<_>, Vec<_>) =
             directories.iter().cloned().partition(|it| it.pin.check_identity().is_ok());
@@ -151,6 +151,7 @@ impl DirectoryGuard {
                 {
                     tracing::warn!(path = ?log_path, "copying the later vote log of the substitute");
                     VoteLog::copy_later_log(disk.clone(), &substitute.pin, &log_path)?;
+                    record_copied_log(&self.hint_files, damage_log);
                 }
                 self.vote_tracker.discard_outdated_log(disk, &log_path)?;
             }
@@ -298,7 +299,10 @@ pub(super) fn read_directory_id(path: &Path) -> io::Result<DirectoryId> {
 }
 
 /// Returns the latest modification time of the product's files in the directory `path`.
-fn find_last_write(path: &Path, kind: Option<DirectoryKind>) -> io::Result<Option<SystemTime>> {
+pub(super) fn find_last_write(
+    path: &Path,
+    kind: Option<DirectoryKind>,
+) -> io::Result<Option<SystemTime>> {
     let Some(kind) = kind.filter(|_| path.is_dir()) else { return Ok(None) };
     let names = Disk::default().list_files(path)?;
     names.iter().filter(|name| kind.has_file_name(name)).try_fold(None, |latest, name| {

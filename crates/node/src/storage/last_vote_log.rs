@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::DataDirectory;
 use crate::storage::directory_guard::{DirectoryId, read_directory_id};
 use crate::storage::hint_files::HintFiles;
+use crate::storage::log_recovery::has_log_file;
 
 pub(crate) const LAST_VOTE_LOG_FILE: &str = "last-vote-log.json";
 const MAX_FILE_BYTES: u64 = 4096;
@@ -57,6 +58,16 @@ pub(crate) fn record_vote(
         damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
     }
     files.store_file(disk, LAST_VOTE_LOG_FILE, format_json(&current))
+}
+
+/// Like [`record_vote`], after the log of the last vote was copied to `vote-log/`. The next vote repeats a
+/// failed write.
+pub(super) fn record_copied_log(files: &HintFiles, damage_log: &DamageLog) {
+    if has_log_file(files.get_data_path())
+        && let Err(error) = record_vote(&Disk::default(), files, damage_log)
+    {
+        tracing::warn!(%error, "cannot write {LAST_VOTE_LOG_FILE}");
+    }
 }
 
 /// Records that `vote-log/` holds no log. That is a finding at once only in the directory of the last vote,

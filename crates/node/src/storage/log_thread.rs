@@ -46,13 +46,16 @@ pub struct LogQueue {
 
 /// Performs the commands of `queue` until it is stopped. After an error it reports no further sync.
 /// It calls `handle_first_vote` once the log has a durable vote of this process, before it reports that.
+/// It calls `handle_new_file` at its start and after each rotation, before it reports another sync.
 pub fn run_log_thread(
     mut log: VoteLog,
     queue: Arc<LogQueue>,
     core: CoreHandle,
     ledger_queue: Arc<LedgerQueue>,
     handle_first_vote: impl FnOnce(),
+    handle_new_file: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
+    handle_new_file()?;
     // `None` from the request of a rotation until the core performs it.
     let mut rotation_bytes = Some(if log.has_outdated_format() { 0 } else { ROTATION_BYTES });
     let (mut next_key, mut handle_first_vote) = (None, Some(handle_first_vote));
@@ -77,6 +80,7 @@ pub fn run_log_thread(
                         None => log.rotate(records),
                     };
                     let pruning = Pruning { pruner: pruner?, waiters };
+                    handle_new_file()?;
                     ledger_queue.push(LedgerCommand::PruneLog(pruning));
                     // A rotation rewrites everything uncommitted. With a large backlog it must be
                     // rare, or the rewriting keeps the backlog large.

@@ -17,4 +17,5 @@ pub mod next_binary;
 pub mod secret_replacement;
 pub mod state_replacement;
 pub mod storage_secret;
+pub mod substitute_log;
 pub mod volumes;

@@ -42,6 +42,7 @@ use crate::storage::log_recovery::{has_log_file, is_current_log, replace_log_key
 use crate::storage::log_thread::run_log_thread;
 use crate::storage::state_replacement::remove_staged_files;
 use crate::storage::storage_secret::KeyReplacer;
+use crate::storage::substitute_log::{is_substitute, restore_linked_log, update_links};
 
 /// Dropping it stops and joins every thread, in the order of the fields.
 pub(super) struct NodeRuntime {
@@ -62,6 +63,9 @@ impl NodeRuntime {
         if let Err(error) = remove_staged_files(&environment.directory.path) {
             tracing::warn!(%error, "cannot remove the partial copy of an interrupted restore");
         }
+        let Environment { directory, disk, monitor, .. } = environment;
+        restore_linked_log(disk, &directory.guard.hint_files, &monitor.damage_reporter.log)
+            .context("cannot copy the later vote log of the substitute")?;
         let (ledger, keys) = {
             let _runtime_context = api_runtime.enter();
             open_ledger(environment, &api_runtime)?
@@ -324,6 +328,11 @@ fn spawn_log_worker(
     log: VoteLog,
 ) -> Result<Worker> {
     let Environment { directory, disk, monitor, .. } = environment;
+    let handle_new_file = {
+        let (disk, path) = (disk.clone(), directory.path.clone());
+        let is_substitute = is_substitute(&path).unwrap_or(false);
+        move || update_links(&disk, &path, is_substitute)
+    };
     let (disk, damage_log) = (disk.clone(), monitor.damage_reporter.log.clone());
     let (guard, secret_file) = (directory.guard.clone(), directory.secret_file.clone());
     // No vote depends on either file, and the next start repeats both writes.
@@ -334,7 +343,8 @@ fn spawn_log_worker(
         }
     };
     let (core, ledger_queue) = (services.core.clone(), services.ledger_queue.clone());
-    let run = |queue| run_log_thread(log, queue, core, ledger_queue, handle_first_vote);
+    let run =
+        |queue| run_log_thread(log, queue, core, ledger_queue, handle_first_vote, handle_new_file);
     Ok(services.spawner.spawn_worker(
         "vote-log",
         &services.log_queue,
