@@ -37,7 +37,8 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     .with_context(|| format!("cannot open the vote log in {}", log_path.display()))?;
     ensure!(
         own_records.is_none_or(|records| is_state_lost(&records) || !has_completed_start(&records)),
-        "{} records no state loss; if it is from a backup, move it away first",
+        "{} records no state loss, so it is intact or already reconstructed; if it is from a backup, \
+         move it away first",
         log_path.display()
     );
     let read_donor_log = |path: &PathBuf| {
@@ -62,12 +63,13 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
         .map_err(|error| match error {
             ReconstructionError::TooFewDonors { expected, .. } if donor_logs.len() >= expected => anyhow!(
                 "{error}; only members of validator set {set_number} count, each with the log of its \
-                 current key; a log of an earlier release has no identity, so start and stop each \
-                 such donor once with this release, and copy all logs again"
+                 current key; a log of an earlier release has no identity, and a rotated key must \
+                 have entered that set, so start and stop each such donor once with this release, \
+                 and copy all logs again"
             ),
             ReconstructionError::TooFewDonorsInNextSet { .. } => anyhow!(
                 "{error}; pass the logs of all donors, and copy the newest ledger/{} of any member \
-                 into one of them",
+                 into one of them; if none names that set, these donors cannot rule out a fork",
                 ValidatorSetHistory::FILE_NAME
             ),
             _ => error.into(),

@@ -191,3 +191,37 @@ fn log_of_a_retired_key_is_no_donor_unless_it_has_entered_the_set() {
     };
     run_with_seed(4, 0, |settings| settings.parameters.pin_bft_mode = true, check_donors);
 }
+
+/// K992. No validator has voted to finalize the seal, so the next set has never begun.
+#[test]
+#[should_panic(expected = "the donors are refused")]
+fn donor_whose_rotation_has_not_committed_counts() {
+    let check_donors = |script: &mut Script| {
+        let is_sealing = std::rc::Rc::new(std::cell::Cell::new(false));
+        let has_proposal = is_sealing.clone();
+        script.drop_packets(move |packet| {
+            if let Some(Message::BftProposal(proposal)) = packet.get_message()
+                && proposal.block.as_ref().is_some_and(|it| it.inputs.system_entry.is_some())
+            {
+                is_sealing.set(true);
+                return false;
+            }
+            is_sealing.get() && has_kind(packet, VoteKind::Notarize)
+        });
+        let action = script.prepare_rotation(LEAVING);
+        pass_action(script, action, &[2])?;
+        script.wait_until("a seal is proposed", |_| has_proposal.get())?;
+        script.run_for_ms(100)?;
+        script.list_nodes().into_iter().for_each(|node| script.cut_power(node));
+        script.run_for(Duration::from_secs(1))?;
+        assert_eq!(script.get_newest_set().get_number(), 0);
+        match script.derive_log(3, &[ABSENT, LEAVING]).unwrap() {
+            Err(ReconstructionError::TooFewDonorsInNextSet { .. }) => {
+                panic!("the donors are refused")
+            }
+            result => assert!(result.is_ok()),
+        }
+        Ok(())
+    };
+    run_with_seed(4, 0, |settings| settings.parameters.pin_bft_mode = true, check_donors);
+}

@@ -59,6 +59,28 @@ fn replacement_that_ends_at_any_step_loses_nothing_and_is_no_finding() {
     }
 }
 
+/// K993. The start rebuilds the indexes, and meanwhile the validator neither votes nor answers.
+#[test]
+#[should_panic(expected = "the start has read the first segment")]
+fn start_after_an_interrupted_replacement_does_not_read_the_whole_ledger() {
+    let (directory, _) = TestLedger::new(120).reopen_ledger().close_ledger();
+    let (path, key) = (directory.path(), StorageKey::generate());
+    let reads_first_segment = |key| {
+        let (path, operation) = (get_segment_path(path, 0), FileOperation::Read);
+        let fault = FileFault { path, operation, call_indexes: 0..1 }.inject_fault();
+        let options = LedgerOptions { key, ..build_options() };
+        _ = Ledger::open(directory.path(), CONSORTIUM.committee.clone(), options);
+        fault.has_failed_call()
+    };
+    assert!(!reads_first_segment(build_options().key));
+    let ledger = open_ledger(path, build_options());
+    let (operation, call_indexes) = (FileOperation::Write, 0..u64::MAX);
+    let fault = FileFault { path: path.join("index"), operation, call_indexes }.inject_fault();
+    _ = ledger.get_syncer().replace_key(&key);
+    drop((ledger, fault));
+    assert!(!reads_first_segment(key), "the start has read the first segment");
+}
+
 #[test]
 fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
     let (template, blocks) = TestLedger::new(60).reopen_ledger().close_ledger();
