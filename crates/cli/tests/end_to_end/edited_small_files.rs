@@ -1,5 +1,6 @@
-//! Every file outside `ledger/` that a start, `backup` or `restore` reads, with each JSON field edited
-//! and replaced by other kinds of file. The tests of `kiravale-ledger` edit the fields of the ledger.
+//! Every file outside `ledger/` that a start, `backup` or `restore` reads, with each field edited, and
+//! replaced by other kinds of file. The tests of `kiravale-ledger` edit the fields of the ledger, the vote
+//! log, the trade index and the validator sets.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -8,11 +9,13 @@ use std::process::Command;
 
 use anyhow::Result;
 use kiravale_cluster::ModeKind;
+use kiravale_types::ValidatorIndex;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde_json::{Value, json};
 
 use crate::backup::read_files;
 use crate::loaded_cluster::LoadedCluster;
+use crate::set_changes::{execute_actions, prepare_rotation};
 use crate::support::{Workspace, wait_until};
 
 const SECRET: &str = "-----BEGIN PRIVATE KEY-----\nthe-secret-line\n";
@@ -20,15 +23,19 @@ const BACKUP: &str = "backup --accept-prefix --data-directory data --output back
 const RESTORE: &str = "restore --accept-prefix --backup backup --data-directory new --key key";
 const START: &str = "run --exit-on-stdin-close --data-directory data";
 /// The files that only some data directories have.
-const OPTIONAL_FILES: [&str; 7] = [
-    "damage.json",
-    "key-succession",
+const OPTIONAL_FILES: [&str; 8] = [
+    "active-binary",
+    "active-protocol",
     "next-validator.key",
     "restore-installing",
     "restore-moving",
     "staged-binary",
-    "storage-secret",
+    "vote-log-links",
+    "vote-log-links.tmp",
 ];
+const LONG_FILES: [&str; 3] = ["damage.json", "directory-history.json", "genesis.json"];
+const DAMAGE_RECORD: &str =
+    r#"{"found_at": 1, "files": ["manifest"], "positions": {"start": 1, "end": 2}}"#;
 
 #[derive(Debug, Clone)]
 enum Edit {
@@ -37,7 +44,7 @@ enum Edit {
     Content(Vec<u8>),
 }
 
-/// Returns `value` with one leaf replaced, for each leaf of each first array item.
+/// Returns `value` with one leaf replaced, for each leaf.
 fn edit_leaves(value: &Value) -> Vec<Value> {
     let edit_child = |pointer: String| {
         edit_leaves(value.pointer(&pointer).unwrap()).into_iter().map(move |child| {
@@ -48,7 +55,9 @@ fn edit_leaves(value: &Value) -> Vec<Value> {
     };
     match value {
         Value::Object(map) => map.keys().flat_map(|key| edit_child(format!("/{key}"))).collect(),
-        Value::Array(items) if !items.is_empty() => edit_child("/0".to_owned()).collect(),
+        Value::Array(items) if !items.is_empty() => {
+            (0..items.len()).flat_map(|index| edit_child(format!("/{index}"))).collect()
+        }
         Value::String(_) => vec![json!("../outside/file")],
         _ => vec![json!(u64::MAX)],
     }
@@ -58,10 +67,19 @@ fn list_edits(path: &Path) -> Vec<Edit> {
     let mut edits = vec![Edit::Link("outside/file"), Edit::Link("outside"), Edit::Fifo];
     let texts = ["../outside/file", "replaced-link"];
     edits.extend(texts.map(|text| Edit::Content(text.into())));
-    let value = serde_json::from_slice::<Value>(&fs::read(path).unwrap_or_default());
-    // The hash of the genesis file covers its fields.
-    if let Some(value) = value.ok().filter(|_| !path.ends_with("genesis.json")) {
-        edits.extend(edit_leaves(&value).iter().map(|it| Edit::Content(it.to_string().into())));
+    let content = fs::read(path).unwrap_or_default();
+    match serde_json::from_slice::<Value>(&content) {
+        Ok(_) if path.ends_with("validator-sets.json") => {}
+        Ok(value) => {
+            edits.extend(edit_leaves(&value).iter().map(|it| Edit::Content(it.to_string().into())))
+        }
+        Err(_) if path.extension().is_some() => {}
+        // No field of these files is shorter than the step, except the first.
+        Err(_) => edits.extend((0..content.len()).step_by(12).map(|offset| {
+            let mut content = content.clone();
+            content[offset] ^= 1;
+            Edit::Content(content)
+        })),
     }
     edits
 }
@@ -115,32 +133,62 @@ fn check_edit(original: &Workspace, name: &Path, edit: &Edit, commands: &[&str])
     Ok(is_accepted)
 }
 
-#[tokio::test]
-async fn no_edit_of_a_small_file_reaches_another_file_or_blocks_a_command() -> Result<()> {
-    // The stopped cluster keeps its addresses reserved.
-    let cluster = LoadedCluster::start(ModeKind::Bft).await?;
+/// Returns a stopped cluster, which keeps its addresses reserved. Its workspace has the directory `data` of
+/// a validator that has rotated its key and found damage, with its `key` and its `backup`.
+async fn create_files() -> Result<LoadedCluster> {
+    let (cluster, validator) = (LoadedCluster::start(ModeKind::Bft).await?, ValidatorIndex(3));
+    execute_actions(&cluster.processes, &[prepare_rotation(&cluster, validator)?]).await?;
+    cluster.wait_for_log_line(validator, "files with the new storage secret", 0).await;
+    cluster.wait_for_log_line(validator, "entered the validator set", 0).await;
     cluster.processes.stop_all().await?;
     let original = &cluster.workspace;
     fs::rename(original.get_path("cluster/validator-3"), original.get_path("data"))?;
     fs::copy(original.get_path("data/validator.key"), original.get_path("key"))?;
+    let history =
+        format!(r#"{{"version": 1, "last": {DAMAGE_RECORD}, "unrecorded": {DAMAGE_RECORD}}}"#);
+    original.write_file("data/damage.json", history);
     original.run_command(BACKUP);
-    let mut data_names =
-        [list_names(original, "data"), list_names(original, "data/vote-log")].concat();
-    data_names.extend(OPTIONAL_FILES.map(|name| Path::new("data").join(name)));
-    // That file controls the injection of faults.
-    data_names.retain(|name| !name.ends_with("faults.json"));
-    let mut backup_names = list_names(original, "backup");
-    backup_names.extend(
-        ["key-succession", "validator.key", "version"].map(|it| Path::new("backup").join(it)),
-    );
-    for (names, commands) in [(data_names, [BACKUP, START]), (backup_names, [RESTORE, BACKUP])] {
-        let mut results = Vec::new();
-        for name in names {
-            for edit in list_edits(&original.get_path("").join(&name)) {
-                results.push(check_edit(original, &name, &edit, &commands)?);
-            }
+    Ok(cluster)
+}
+
+fn check_files(original: &Workspace, names: Vec<PathBuf>, commands: [&str; 2]) -> Result<()> {
+    let mut results = Vec::new();
+    for name in names {
+        for edit in list_edits(&original.get_path("").join(&name)) {
+            results.push(check_edit(original, &name, &edit, &commands)?);
         }
-        assert!(results.contains(&true) && results.contains(&false), "{commands:?}: {results:?}");
     }
+    assert!(results.contains(&true) && results.contains(&false), "{commands:?}: {results:?}");
     Ok(())
+}
+
+#[tokio::test]
+async fn no_edit_of_a_small_file_reaches_another_file_or_blocks_a_command() -> Result<()> {
+    let LoadedCluster { workspace, .. } = &create_files().await?;
+    let mut names =
+        [list_names(workspace, "data"), list_names(workspace, "data/vote-log")].concat();
+    for name in ["key-succession", "storage-secret", "validator-sets.json"] {
+        assert!(names.iter().any(|it| it.ends_with(name)), "{name} is missing");
+    }
+    names.extend(OPTIONAL_FILES.map(|name| Path::new("data").join(name)));
+    // The first controls the injection of faults, and the others have their own test.
+    names.retain(|name| !["faults.json"].iter().chain(&LONG_FILES).any(|it| name.ends_with(it)));
+    check_files(workspace, names, [BACKUP, START])
+}
+
+#[tokio::test]
+async fn no_edit_of_the_genesis_or_a_history_reaches_another_file_or_blocks_a_command() -> Result<()>
+{
+    let LoadedCluster { workspace, .. } = &create_files().await?;
+    check_files(workspace, LONG_FILES.map(|it| Path::new("data").join(it)).into(), [BACKUP, START])
+}
+
+#[tokio::test]
+async fn no_edit_of_a_small_file_of_a_backup_reaches_another_file_or_blocks_a_command() -> Result<()>
+{
+    let LoadedCluster { workspace, .. } = &create_files().await?;
+    let mut names = list_names(workspace, "backup");
+    let other_names = ["ledger/validator-sets.json", "storage-secret", "validator.key", "version"];
+    names.extend(other_names.map(|name| Path::new("backup").join(name)));
+    check_files(workspace, names, [RESTORE, BACKUP])
 }

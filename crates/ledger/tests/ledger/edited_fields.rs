@@ -27,15 +27,15 @@ const OUTSIDE_CONTENT: &[u8] = b"the content of a file outside the ledger direct
 
 /// Replaces `offsets` of the file `name`.
 #[derive(Debug, Clone)]
-struct FieldEdit {
-    name: PathBuf,
-    offsets: Range<usize>,
-    bytes: Vec<u8>,
+pub struct FieldEdit {
+    pub name: PathBuf,
+    pub offsets: Range<usize>,
+    pub bytes: Vec<u8>,
 }
 
 /// A further edit, which removes what would refute a [`FieldEdit`] or makes it plausible.
 #[derive(Debug, Clone, Copy)]
-enum SecondEdit {
+pub enum SecondEdit {
     None,
     RemoveManifest,
     EmptyCertificates,
@@ -125,7 +125,7 @@ impl FieldCursor<'_> {
 
     fn edit_certificates(&mut self, head_bytes: usize) {
         let (record_bytes, length) = (find_record_bytes(self.content).unwrap(), self.content.len());
-        for offset in [0, length - 2 * record_bytes, length - record_bytes] {
+        for offset in [0, length.saturating_sub(2 * record_bytes), length - record_bytes] {
             self.offset = offset;
             self.edit_certificate(head_bytes);
             for stream_offset in [1, 5000, 1_u64 << 40] {
@@ -199,7 +199,7 @@ fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<Seco
             FieldCursor { name, content, offset: 0, edits: Vec::new(), offset_edits: Vec::new() };
         match name.to_str().unwrap() {
             "manifest" => cursor.edit_manifest(head_bytes),
-            "certificates" => cursor.edit_certificates(head_bytes),
+            "certificates" | "retained-certificates" => cursor.edit_certificates(head_bytes),
             "format" => {
                 cursor.edit_bytes(7, 7);
                 cursor.edit_integer(1);
@@ -208,7 +208,7 @@ fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<Seco
                 [8, 2, 8].into_iter().for_each(|length| _ = cursor.edit_integer(length));
             }
             "index/checkpoint" => cursor.edit_bytes(content.len() - MAC_BYTES, 8),
-            // The first record has every field of a table, of a run or of a block.
+            // `edited_records.rs` edits the other records.
             "segments/00000000.segment" => cursor.edit_bytes(400, 8),
             _ => cursor.edit_bytes(content.len().min(32), 8),
         }
@@ -226,7 +226,14 @@ fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<Seco
 
 /// Runs `check` on a copy of `original` for each edit.
 fn check_every_edit(original: &Path, source: &TestLedger, check: impl Fn(&Path) + Sync) {
-    let edits = list_edits(original, source);
+    check_edits(original, &list_edits(original, source), check);
+}
+
+pub fn check_edits(
+    original: &Path,
+    edits: &[(FieldEdit, Vec<SecondEdit>)],
+    check: impl Fn(&Path) + Sync,
+) {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
     let run_case = |(edit, second_edits): &(FieldEdit, Vec<SecondEdit>)| {
         let root = create_directory();
@@ -256,11 +263,11 @@ fn check_every_edit(original: &Path, source: &TestLedger, check: impl Fn(&Path) 
 }
 
 /// No checkpoint is due, so that every run has the same files.
-fn build_idle_options(options: LedgerOptions) -> LedgerOptions {
+pub fn build_idle_options(options: LedgerOptions) -> LedgerOptions {
     LedgerOptions { checkpoint_interval_bytes: 1 << 20, ..options }
 }
 
-fn build_copy_options() -> LedgerOptions {
+pub fn build_copy_options() -> LedgerOptions {
     LedgerOptions { is_copy: true, ..build_options() }
 }
 
@@ -301,7 +308,7 @@ fn run_validator(ledger: &mut Ledger, source: &TestLedger) -> bool {
     (0..4).find_map(|_| checker.check_ledger(None).transpose()).expect("no check passes").is_ok()
 }
 
-fn assert_validator_repairs(directory: &Path, source: &TestLedger) {
+pub fn assert_validator_repairs(directory: &Path, source: &TestLedger) {
     let mut ledgers = (0..MAX_START_COUNT).map(|_| {
         Ledger::open(directory, CONSORTIUM.committee.clone(), build_idle_options(build_options()))
     });
@@ -338,6 +345,39 @@ fn copy_ledger(source: &Path, directory: &Path) -> Result<Height, ScanError> {
     Ok(ledger.get_chain_state().header.height)
 }
 
+/// Restores and then extends the backup in `directory`, which had `block_count` blocks of `source`.
+pub fn assert_backup_is_refused_or_true(directory: &Path, source: &TestLedger, block_count: u64) {
+    let (stream, restored) = (read_stream(source.directory.path()), create_directory());
+    if let Ok(height) = copy_ledger(directory, restored.path()) {
+        assert!(stream.starts_with(&read_stream(restored.path())));
+        let is_end_known = open_source(directory).get_end() == LedgerEnd::Closed;
+        assert!(!is_end_known || height == Height(block_count));
+    }
+    if copy_ledger(source.directory.path(), directory).is_ok() {
+        scan_directory(directory).unwrap();
+        assert!(read_stream(directory) == stream);
+    }
+}
+
+#[test]
+fn start_repairs_every_edited_field_of_the_retained_certificates() {
+    let (original, source) = (create_ledger(&build_options(), true), create_source());
+    let (original, segment_path) = (original.path(), get_segment_path(original.path(), 1));
+    let segment = fs::read(&segment_path).unwrap();
+    fs::remove_file(&segment_path)
+        .and_then(|()| fs::remove_dir_all(original.join("index")))
+        .unwrap();
+    drop(open_ledger(original, build_idle_options(build_options())));
+    // The segment stays lost, or returns.
+    for content in [None, Some(segment)] {
+        content.inspect(|it| fs::write(&segment_path, it).unwrap());
+        let mut edits = list_edits(original, &source);
+        edits.retain(|(edit, _)| edit.name == Path::new("retained-certificates"));
+        assert!(!edits.is_empty());
+        check_edits(original, &edits, |it| assert_validator_repairs(it, &source));
+    }
+}
+
 #[test]
 fn start_after_a_stop_repairs_every_edited_field() {
     let (original, source) = (create_ledger(&build_options(), true), create_source());
@@ -353,19 +393,8 @@ fn start_after_a_kill_repairs_every_edited_field() {
 #[test]
 fn restore_and_extension_of_a_backup_refuse_or_pass_every_edited_field() {
     let source = create_source();
-    let stream = read_stream(source.directory.path());
-    let check_backup = |directory: &Path| {
-        let restored = create_directory();
-        if let Ok(height) = copy_ledger(directory, restored.path()) {
-            assert!(stream.starts_with(&read_stream(restored.path())));
-            let is_end_known = open_source(directory).get_end() == LedgerEnd::Closed;
-            assert!(!is_end_known || height == Height(STORED_BLOCK_COUNT));
-        }
-        if copy_ledger(source.directory.path(), directory).is_ok() {
-            scan_directory(directory).unwrap();
-            assert!(read_stream(directory) == stream);
-        }
-    };
+    let check_backup =
+        |it: &Path| assert_backup_is_refused_or_true(it, &source, STORED_BLOCK_COUNT);
     // The backups of earlier releases have the public key.
     for key in [build_options().key, StorageKey::PUBLIC] {
         let original = create_ledger(&LedgerOptions { key, ..build_copy_options() }, true);

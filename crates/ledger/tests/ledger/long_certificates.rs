@@ -9,6 +9,7 @@ use kiravale_types::governance::Addresses;
 use kiravale_types::limits::MAX_VALIDATOR_COUNT;
 use kiravale_types::{CertifiedHead, Height};
 
+use crate::file_editor::find_record_bytes;
 use crate::repair::{repair_ledger, scan_directory};
 use crate::support::*;
 
@@ -79,6 +80,36 @@ fn damaged_or_missing_overflow_is_reported_and_fetched() {
         assert!(repair_ledger(&test.ledger, &source) > 0);
         assert!(test.ledger.get_reader().get_damage_log().take_record().is_some());
         assert_intact(test.close_ledger().0.path(), 100);
+    }
+}
+
+#[test]
+fn every_edited_field_of_an_overflow_slot_is_fetched() {
+    const SIGNER_BYTES: usize = 66;
+    const OVERFLOW_BYTES: usize = 2 * SIGNER_BYTES;
+    let source = create_ledger(66);
+    let (original, _) = create_ledger(66).reopen_ledger().close_ledger();
+    let records = fs::read(original.path().join("certificates")).unwrap();
+    let record_bytes = find_record_bytes(&records).unwrap();
+    // The index and the two halves of the signature of each signer.
+    let offsets = [0, 2, 34].into_iter().flat_map(|it| [it, SIGNER_BYTES + it]);
+    for (index, offset) in itertools::iproduct!([0, records.len() / record_bytes - 1], offsets) {
+        let directory = copy_directory(original.path());
+        let path = directory.path().join(OVERFLOW_FILE);
+        let mut content = fs::read(&path).unwrap();
+        let slot = &mut content[index * OVERFLOW_SLOT_BYTES as usize..];
+        let record = &records[index * record_bytes..][..record_bytes - 4];
+        let compute_checksum = |slot: &[u8]| {
+            (crc32fast::hash(&[record, &slot[..OVERFLOW_BYTES]].concat()) ^ index as u32)
+                .to_le_bytes()
+        };
+        assert_eq!(slot[OVERFLOW_BYTES..][..4], compute_checksum(slot));
+        slot[offset] ^= 1;
+        let checksum = compute_checksum(slot);
+        slot[OVERFLOW_BYTES..][..4].copy_from_slice(&checksum);
+        fs::write(path, content).unwrap();
+        repair_ledger(&open_ledger(directory.path(), build_options()), &source);
+        assert_intact(directory.path(), 66);
     }
 }
 

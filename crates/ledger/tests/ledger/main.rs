@@ -7,6 +7,7 @@ mod certificate_records;
 mod damage_findings;
 mod edited_fields;
 mod edited_files;
+mod edited_records;
 mod file_editor;
 mod file_faults;
 mod file_types;

@@ -190,7 +190,9 @@ pub fn verify_range(
 }
 
 pub fn fetch_range(source: &TestLedger, offset: u64, length: u64) -> VerifiedRange {
-    verify_range(download_range(source, offset, length).unwrap()).unwrap()
+    let (header, requests) = download_range(source, offset, length).unwrap();
+    let header = header.verify(source.ledger.get_committee()).unwrap();
+    header.attach_entries(requests.into_iter()).unwrap()
 }
 
 pub fn copy_directory(source: &Path) -> TempDir {

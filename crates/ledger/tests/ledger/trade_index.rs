@@ -1,7 +1,7 @@
 //! The trade index against a linear search.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kiravale_ledger::{StorageKey, TradeIndex};
@@ -9,7 +9,7 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{Digest, Entry, Height, Position, RequestContent, SecretKey, Timestamp};
 
 use crate::repair::Peer;
-use crate::support::TestLedger;
+use crate::support::{TestLedger, copy_directory, create_directory, flip_byte, list_files};
 
 const LEDGER_ID: Digest = Digest([1; 32]);
 const ENTRY_COUNT: u64 = 9000;
@@ -108,6 +108,38 @@ fn damage_gives_an_error_or_a_shorter_index_and_never_a_wrong_result() {
 }
 
 #[test]
+fn edit_of_any_field_of_a_file_or_of_its_name_gives_no_wrong_result() {
+    let original = create_directory();
+    fill_index(&open_index(original.path()));
+    let read_file = |name: &PathBuf| fs::read(original.path().join(name)).unwrap();
+    // The shortest file with two pages.
+    let names = list_files(original.path()).into_iter();
+    let names = names.filter(|name| read_file(name).len() > 256 * 16);
+    let name = names.min_by_key(|name| read_file(name).len()).unwrap();
+    let (start, end) = name.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
+    let [start, end] = [start, end].map(|text| text.parse::<u64>().unwrap());
+    let ranges =
+        [(0, end), (start + 1, end), (start, end - 1), (start, end + 1), (start, u64::MAX)];
+    let renames = ranges.map(|(start, end)| (format!("{start}-{end}.trades1").into(), None));
+    let offsets = (0..read_file(&name).len()).step_by(8);
+    for (edited_name, offset) in offsets.map(|it| (name.clone(), Some(it))).chain(renames) {
+        let directory = copy_directory(original.path());
+        let path = directory.path().join(edited_name);
+        fs::rename(directory.path().join(&name), &path).unwrap();
+        offset.inspect(|&offset| flip_byte(&path, offset as u64));
+        let index = open_index(directory.path());
+        let positions = 0..index.get_entry_count();
+        for number in 0..16 {
+            let expected = positions.clone().filter(|&it| get_trade_number(it) == number);
+            let key = format!("LC-{number}");
+            if let Ok(found) = index.find_positions(key.as_bytes(), positions.clone(), usize::MAX) {
+                assert!(found == Some(expected.map(Position).collect()), "{path:?} at {offset:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_files_of_another_ledger_or_key_are_discarded() {
     for (ledger_id, seed) in [(Digest::ZERO, [1; 32]), (LEDGER_ID, [2; 32])] {
         let directory = tempfile::tempdir().unwrap();
@@ -141,7 +173,7 @@ fn opening_deletes_only_the_files_of_the_index() {
         fs::write(directory.path().join(name), "content").unwrap();
     }
     open_index(directory.path());
-    assert_eq!(crate::support::list_files(directory.path()), foreign_names.map(Path::new));
+    assert_eq!(list_files(directory.path()), foreign_names.map(Path::new));
 }
 
 #[test]
@@ -160,7 +192,7 @@ fn damage_before_the_start_is_left_for_the_check_to_report() {
     for is_truncated in [false, true] {
         let directory = tempfile::tempdir().unwrap();
         fill_index(&open_index(directory.path()));
-        let path = directory.path().join(&crate::support::list_files(directory.path())[0]);
+        let path = directory.path().join(&list_files(directory.path())[0]);
         match is_truncated {
             true => fs::write(&path, &fs::read(&path).unwrap()[..100]).unwrap(),
             false => crate::support::flip_byte(&path, 0),

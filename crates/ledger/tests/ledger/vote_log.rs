@@ -223,6 +223,52 @@ fn edits_with_recomputed_checksums_lose_the_log() {
     assert!(is_lost(&edit_copy(&disk, 1, |it| *it = fork.read_file(&get_path(1)).unwrap().into())));
 }
 
+/// `edits_with_recomputed_checksums_lose_the_log` edits the payloads.
+#[test]
+fn edit_of_any_header_slot_or_mark_field_keeps_every_record_or_loses_the_log() {
+    let (disk, mut log) = create_log(2);
+    log.rotate([build_record(2)]).unwrap();
+    for number in 3..5 {
+        log.append(build_record(number)).and_then(|()| log.sync()).unwrap();
+    }
+    // Each part has a file, an offset, the length of its fields, the length that its checksum covers, and
+    // the address in that checksum.
+    let mut parts = vec![(Path::new(DIRECTORY).join("sync-mark"), 0, 16, 16, 0)];
+    for path in [1, 2].map(get_path) {
+        let file = disk.read_file(&path).unwrap();
+        parts.push((path.clone(), 0, FILE_HEADER_BYTES - 4, FILE_HEADER_BYTES - 4, 0));
+        for offset in memchr::memmem::find_iter(&file, &file[16..24]) {
+            if offset >= FILE_HEADER_BYTES && !PARITY_AREA.contains(&offset) {
+                let length = RECORD_HEADER_BYTES - 4;
+                parts.push((path.clone(), offset, length, length, offset as u32));
+            }
+        }
+        for offset in PARITY_AREA.step_by(2 * SECTOR_BYTES) {
+            let is_checked = |length: &usize| {
+                let slot = &file[offset..][..length + 4];
+                slot.ends_with(&crc32fast::hash(&slot[..*length]).to_le_bytes())
+            };
+            let length = [SECTOR_BYTES - 4, 2 * SECTOR_BYTES - 4].into_iter().find(is_checked);
+            parts.push((path.clone(), offset, 40, length.unwrap(), 0));
+        }
+    }
+    for (path, offset, field_bytes, length, address) in parts {
+        for (index, mask) in itertools::iproduct!(0..field_bytes, [1, 0x10, 0xff]) {
+            let (copy, mut file) = (disk.copy_files(), disk.read_file(&path).unwrap().to_vec());
+            file[offset + index] ^= mask;
+            let checksum = crc32fast::hash(&file[offset..][..length]) ^ address;
+            file[offset + length..][..4].copy_from_slice(&checksum.to_le_bytes());
+            copy.write_file(&path, &file);
+            let label = format!("{path:?}, part at {offset}, byte {index} ^ {mask}");
+            match VoteLog::open(copy, Path::new(DIRECTORY), KEY) {
+                Ok((_, Recovery::Lost(_))) => {}
+                Ok((_, recovery)) => assert_eq!(recovery, build_recovery(0..5), "{label}"),
+                Err(error) => assert_eq!(error.kind(), io::ErrorKind::Unsupported, "{label}"),
+            }
+        }
+    }
+}
+
 #[test]
 fn change_of_the_key_is_atomic_through_a_crash_at_every_operation() {
     let next_key = KEY.derive_key("next", &());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use kiravale_consensus::Status;
-use kiravale_ledger::{Disk, OpeningGate, PlannedReopening, find_os_error};
+use kiravale_ledger::{Disk, OpeningGate, PlannedReopening, check_ledger_id, find_os_error};
 use kiravale_types::Committee;
 use rustix::io::Errno;
 
@@ -87,6 +87,10 @@ impl Node {
         );
         let (storage_keys, offset) =
             (directory.read_storage_keys()?, directory.config.get_ledger_time_offset());
+        // A recovery first adds the ledger's directory to its history.
+        let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
+        check_ledger_id(&ledger_path, &directory.load_committee())
+            .with_context(|| format!("cannot open the ledger in {}", ledger_path.display()))?;
         let clock = Arc::new(WallClock::load(data_directory, &storage_keys, offset));
         let mut node = Self {
             _monitoring_server: monitor.start_server(directory.config.metrics_listen_address)?,

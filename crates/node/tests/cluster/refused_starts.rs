@@ -9,8 +9,8 @@ use std::process::Command;
 use std::time::SystemTime;
 
 use kiravale_consensus::{Record, StateRecord, decode_log};
-use kiravale_ledger::{Disk, UnauthenticatedLog};
-use kiravale_node::{DataDirectory, NodeConfig, replace_storage_secret};
+use kiravale_ledger::{Disk, Ledger, UnauthenticatedLog};
+use kiravale_node::{DataDirectory, DirectoryLock, NodeConfig, replace_storage_secret};
 use kiravale_types::SecretKey;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::key_file::write_key_file;
@@ -196,6 +196,88 @@ fn start_that_is_refused_for_any_other_reason_changes_no_file() {
         assert_start_changes_no_file(&mut cluster, name, "cannot");
     }
     assert_subject_votes_with_its_log(cluster);
+}
+
+#[test]
+fn start_that_is_refused_for_a_subdirectory_changes_no_file() {
+    let mut cluster = start_cluster_without_subject();
+    let path = cluster.get_path(SUBJECT);
+    for name in ["ledger", "ledger/segments", "ledger/index", "vote-log", "trade-index"] {
+        let _lock = DirectoryLock::acquire_without_writing(&path.join(name)).unwrap();
+        assert_start_changes_no_file(&mut cluster, name, "locked by another process");
+    }
+
+    let staged_path = path.join("ledger/segments/restoring-segments");
+    fs::create_dir(&staged_path).unwrap();
+    std::os::unix::fs::symlink(path.join("version"), staged_path.join("link")).unwrap();
+    run_cases(&mut cluster, vec![build_case("restore-installing", "", "contains a symbolic link")]);
+    fs::remove_dir_all(staged_path).unwrap();
+
+    let (ledger_path, saved_path) = (path.join("ledger"), path.with_file_name("saved-ledger"));
+    fs::rename(&ledger_path, &saved_path).unwrap();
+    Ledger::open(&ledger_path, TestConsortium::new(5, 0).committee, Default::default()).unwrap();
+    assert_start_changes_no_file(&mut cluster, "another ledger", "holds ledger");
+    fs::remove_dir_all(&ledger_path).and_then(|()| fs::rename(saved_path, ledger_path)).unwrap();
+    assert_subject_votes_with_its_log(cluster);
+}
+
+/// Fails `operation` from each of its calls on, until a start succeeds. Such a start may have begun to
+/// recover the ledger, so only the records of the vote log must be unchanged.
+#[cfg(feature = "fault-injection")]
+fn fail_start_at_each_call(operation: kiravale_ledger::FileOperation) {
+    let mut cluster = start_cluster_without_subject();
+    let earlier_records = read_log_records(&cluster);
+    for call_index in 0.. {
+        let (path, call_indexes) = (cluster.get_path(SUBJECT), call_index..u64::MAX);
+        let fault = kiravale_ledger::FileFault { path, operation, call_indexes }.inject_fault();
+        let result = cluster.try_start_node(SUBJECT);
+        drop(fault);
+        cluster.stop_node(SUBJECT);
+        assert!(read_log_records(&cluster).starts_with(&earlier_records), "call {call_index}");
+        if result.is_ok() {
+            assert!(call_index > 0);
+            break;
+        }
+    }
+    assert_subject_votes_with_its_log(cluster);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn start_that_a_failed_open_refuses_keeps_the_vote_log() {
+    fail_start_at_each_call(kiravale_ledger::FileOperation::Open);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn start_that_a_failed_write_fsync_or_rename_refuses_keeps_the_vote_log() {
+    use kiravale_ledger::FileOperation::{Rename, Sync, Write};
+    [Write, Sync, Rename].into_iter().for_each(fail_start_at_each_call);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
+fn start_that_is_refused_for_a_missing_set_change_keeps_the_vote_log() {
+    let mut cluster = start_cluster_without_subject();
+    cluster.start_node(SUBJECT);
+    crate::set_change::change_validator_set(&cluster);
+    cluster.wait_for_status(|status| status.epoch.0 >= 2);
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
+    (1..=SUBJECT).for_each(|index| cluster.stop_node(index));
+    let [ledger_path, log_path] =
+        ["ledger", "vote-log"].map(|it| cluster.get_path(SUBJECT).join(it));
+    for path in [&ledger_path, &log_path] {
+        fs::remove_file(path.join("validator-sets.json")).unwrap();
+    }
+    let log_files = read_files(&log_path);
+    let message = format!("{:#}", cluster.try_start_node(SUBJECT).unwrap_err());
+    assert!(message.contains("validator-sets.json"), "{message}");
+    assert!(read_files(&log_path) == log_files);
+    // The peers supply the change. Without validator 0 no Rejoin could commit.
+    (1..=SUBJECT).for_each(|index| cluster.start_node(index));
+    cluster.submit_records(4, 512);
+    cluster.assert_ledgers_match_certificates();
 }
 
 #[test]

@@ -103,7 +103,7 @@ fn a_continuing_key_needs_no_key_file() {
 }
 
 /// Registers the API address of the first member under a host name.
-fn change_validator_set(cluster: &Cluster) {
+pub fn change_validator_set(cluster: &Cluster) {
     let TestConsortium { genesis, governance_keys, .. } = &cluster.consortium;
     let member = &genesis.members[0];
     let addresses = Addresses {
