@@ -1,12 +1,16 @@
-# K601: a leader's equivocation in its last view ends the next term (open)
+# K601: a leader's equivocation in its last view ended the next term
 
 **Found by.** A model-made review of [early proposals](../term-boundaries.md).
 
-**Symptom.** The next leader proposes on the head that it voted for, and another head is notarized. Voters reject that proposal, the term fails, and its honest leader is skipped for 30 s.
-In the simulator a draw follows within 10 ms, so commits do not pause. The equivocation leaves evidence.
+**Symptom.** The next leader proposed on the head that it had voted for, and another head was notarized. Voters rejected that proposal, the term failed, and its honest leader was skipped for 30 s.
 
-**Cause.** A validator may sign one proposal per view, and the early one (B9) has used it.
+**Cause.** A validator may sign one proposal per view, and the early one (B9) had used it.
 
-**Fix.** None was built. A second proposal needs another kernel rule, and without early proposals commits pause for a round trip in every term. Voters could spare the leader only if all of them held its early proposal.
+**Fix.** A voter that holds such a proposal opens the view (B6) instead of nullifying it. The kernel accepts any proposer, so no safety rule changes. No view is nullified, so no block names a
+failed leader. A faulty leader gains nothing: it could already open its first view with a VRF proof.
 
-**Test.** `equivocation_in_a_last_view_does_not_end_the_next_term` is the expected failure.
+**Rejected.** A second proposal needs another kernel rule. Without early proposals, commits pause for a round trip in every term.
+
+**Test.** `equivocation_in_a_last_view_does_not_end_the_next_term`, which was the expected failure.
+
+**Cost.** The winner of the draw leads that term, as it led the next one before. The case was not run on real processes.
