@@ -32,17 +32,42 @@ The budget alone moved seeds of `relayed_chains_with_full_pipeline` over 5 s. Th
 
 **Tests.** The four in `scripted/control_traffic.rs`.
 
-**What remains.** The case still fails on real processes, in 3 of 3 runs with 100 validators on 32 cores: gaps of 5.9, 12.1 and 13.5 s. A fourth run had not drained 75 s after the load, with repeated gaps of 2 to 9 s.
-The processors were saturated and the uplinks had no backlog. Most of the stalls in one validator's log wait for the proposals of an open view, or for a build.
+## It was not only the machine
 
-The simulator, with four cores per validator, carries 872 of 883 tx/s during the outage, with a longest gap of 1.95 s. When the 33 return it carries only 248 tx/s: requests wait up to 11.7 s, the longest gap is 3.7 s,
-and a downlink has a backlog of 4.8 s. Certificates then take 1,126 Mbit/s in all, announcements up to 1,204 and proposals up to 700. That run takes over ten minutes, so CI has no expected failure for it.
+On separate machines, with the same emulated links, 31 validators on 24 Mbit/s had gaps of 7 s after ten crashed, with most processors idle. On 12 Mbit/s they aborted with no fault, and the load simulator showed that too.
 
-| Untried | Why |
+| Cause | Fix |
 |---|---|
-| A budget for the certificates that a peer gets because it is behind, and for those that begin or end a term | Every validator sends the same 4 KB to each such peer |
-| Relay the lowest proposal of an open view to fewer peers | Every validator sends each new lowest one to all |
-| Longer timeouts while the processors of a quorum are saturated | Terms fail one after another, and each draw costs n² messages |
+| Blocks left every 20 ms whatever the link, and their proposals and certificates filled the leader's uplink. Pacing follows the median queue, which does not see one uplink | After a queue, the link's rate sets a minimum interval (F8) |
+| Each timeout resent the last vote of every kind to everyone. That included the abort history, with two certificates, and an old proposal, for the whole epoch | Only current ones are resent, and on a timeout only within the budget (D1) |
+| Fetches duplicated the copies that waited in uplinks, and repeated before their answers had passed the queues. One downlink's backlog then grew without a bound | On narrow links both waits grow by the lane backlog (L3) |
+| The deadline ignored queues, so that no leader could meet it, and each failure added a draw | It is at least three current round trips (F5) |
+
+| 31 validators, 900 tx/s, ten crash. Longest gap, s; one run each | Before | Link pacing alone, always on | All but the fetches | All |
+|---|---|---|---|---|
+| Simulator, 24 Mbit/s | 2.65 | 0.79 | 0.80 | |
+| Simulator, 12 Mbit/s, which the load exceeds | 9.56 | 1.90 | 6.00 | 2.75 |
+| Separate machines, 24 Mbit/s | 7.0 | | | 1.11 |
+| Separate machines, 12 Mbit/s | 14.7 | | | About 20 |
+
+Pacing that was always on failed two existing scripts, whose links are narrow only in their configuration.
+
+**Tests.** `control_messages_leave_room_for_batches_on_narrow_links`, two more in `scripted/control_traffic.rs`, and the [search](../../docs/load-simulator.md#searching-for-stalls-after-benign-faults).
+
+## What remains
+
+With 100 validators on 50 machines of four cores, the case still fails, before and after these fixes: terms fail every 2 s during the outage, and gaps exceed 5 s after the return. That run is no
+clean test. The hosts took 30 to 68% of the processors of a quarter of the machines, and with exactly q running, each of them is in every quorum. Control messages took a third of each uplink during the outage, and 60% after it.
+The simulator, with no such jitter, has a longest gap of 2 s.
+
+At 12 Mbit/s a live validator looked silent for seconds, so that no quorum was left. We assume that its downlink was full, and did not trace it.
+
+| Attempt | Result |
+|---|---|
+| After three draws in a row, each further one adds 0.5 s to the deadline and the step timeouts, up to 1.5 s | Terms stop failing if a needed validator's votes are 1.1 s late, and not at 1.4 s. It preempts the backoff of premature timeouts, so `quorum_that_needs_late_votes_keeps_committing` failed. Reverted, and never run on real processes |
+| The same for the deadline and the wait for a proposal only | Terms keep failing at 1.1 s |
+
+`terms_stop_failing_while_the_votes_of_a_quorum_miss_the_deadline` is the expected failure. Untried: a budget for the proposals that a draw relays, and for the certificates that begin or end a term.
 
 **Cost.** Beyond the budget, a voter that does not lead learns up to a few seconds later that a batch is available. Statements (L4) and fetch requests have no such budget: each statement is sent once, and the
-fetch window limits requests.
+fetch window limits requests. On narrow links, pacing adds up to 200 ms to each of a batch and its block, and a withheld batch is fetched up to 1 s later.

@@ -39,8 +39,16 @@ With that fix, real processes still had gaps of 24 s at delays of 4 s. Traces of
 
 Those are one or two seeds each. The runs before had an observation window of 0.4 s, and those after had 5 s and the rule that [K957](bug-k957-slow-disks-stay-in-bft-mode.md) removed. `commits_under_load_pause_only_for_the_faster_of_a_slow_disk_and_a_slow_link` is the test.
 
-**What remains.** On real processes the case's longest gap was 20 s, and 24 s before. The abort at the start of the faults takes about four times the delay, because the histories and each vote need the slow quorum. A validator with a slow disk can lose a term as a leader, which costs as much.
-The deadline follows a slow link only after 48 heartbeats, so that a flood cannot raise it (F5). In `slower_of_a_slow_disk_and_a_slow_link_delays_no_request`, an abort within that time makes one request take over 4.2 s at 0.7 s
-and 1 s. That test stays an expected failure.
+## The abort at the start of the faults
 
-**Cost.** With the first fix, the highest latency was unchanged in 11 of 12 seeds of that test with colluders, and lower in one.
+That still took four to five times the delay. A link that becomes slow is silent at first. When its heartbeats resumed, the median of seven made it look fast, so the quorum's timeouts fell back to their minimum and the
+handover was given up. The deadline followed only after 48 heartbeats. Now one sample beyond 1 s counts, and the deadline is at least three current round trips: no leader could meet a shorter one.
+
+On real processes the case's longest gap fell from 14.9 to 8.8 s, in one run each. `slower_of_a_slow_disk_and_a_slow_link_delays_no_request` was the expected failure, and passes.
+
+**The bound.** The abort goes to the slow validator and its history returns; then the proposal goes and its votes return. That is two round trips, or 8 s here. If it is dead instead, the four syncs
+of the slow disk take 32 s ([K968](bug-k968-terms-fail-on-slow-disks.md)).
+
+**What remains.** If only what a validator sends is delayed, it cannot measure that for one round trip. It then gives the handover up, and the others wait for the slow disk: 24 s in the load simulator, against 15 s before.
+
+**Cost.** With the first fix, the highest latency was unchanged in 11 of 12 seeds of that test with colluders, and lower in one. Faulty validators that lengthen a quorum's round trip beyond 333 ms lengthen the deadline too.

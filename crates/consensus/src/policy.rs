@@ -32,8 +32,17 @@ pub const SATURATED_QUEUEING_DELAY: Duration = ms(11);
 pub const SATURATED_PACING_GAIN: u32 = 6;
 /// With more validators, the shortest pacing interval grows in proportion.
 pub const PACED_VALIDATOR_COUNT: u32 = 31;
-/// The longest pacing interval.
+/// The longest pacing interval that queueing delays cause.
 pub const MAX_PACING_INTERVAL: Duration = ms(100);
+/// What a leader sends to each peer for a block, with packet headers and parity: a fixed length, and a
+/// signature or a tip for each validator.
+pub const BLOCK_CONTROL_BYTES: [usize; 2] = [1500, 60];
+/// The part of the batches' uplink that those bytes may take.
+pub const BLOCK_UPLINK_FRACTION: f64 = 0.6;
+/// The longest pacing interval that this part causes. The deadline has room for two.
+pub const MAX_LINK_INTERVAL: Duration = ms(200);
+/// How long that part is enforced after the last queue.
+pub const LINK_PACING_DURATION: Duration = ms(60_000);
 /// Above this total rate of the lanes, heartbeats are twice as frequent, because they carry grants.
 pub const BUSY_BYTES_PER_S: u64 = 1_000_000;
 /// Below this one, the links of a larger set than [`PACED_VALIDATOR_COUNT`] may be quiet.
@@ -176,7 +185,7 @@ pub const MISSING_BATCH_LIFETIME: Duration = ms(10_000);
 /// The time between repeated announcements of batches that stay uncommitted.
 pub const REANNOUNCE_INTERVAL: Duration = ms(1000);
 /// The part of the batches' uplink for each of these: announcements of new batches, besides those to
-/// leaders; announcements of earlier batches; and resent certificates (D1).
+/// leaders; announcements of earlier batches; and resent messages (D1).
 pub const CONTROL_UPLINK_FRACTION: f64 = 0.1;
 /// The limit of each of those rates on a faster link, or on one whose rate is unknown.
 pub const MAX_CONTROL_BYTES_PER_S: u64 = 12_500_000;
@@ -206,6 +215,8 @@ pub const OWNER_FETCH_DELAY: Duration = ms(400);
 pub const MAX_FETCH_DELAY_FACTOR: u32 = 6;
 /// The wait for an answer, beyond the holder's round trip.
 pub const FETCH_MARGIN: Duration = ms(50);
+/// The most that queues on narrow links add to that wait, and to the delay of a batch's first fetch.
+pub const MAX_LINK_BACKLOG: Duration = ms(1000);
 /// The penalty of a holder that did not answer decays in this multiple of its length.
 pub const HOLDER_PENALTY_DECAY_FACTOR: u32 = 50;
 /// How many holders are asked for a chain at once, after the nearest one and the leader.

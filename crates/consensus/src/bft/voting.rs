@@ -266,7 +266,8 @@ impl Bft {
         let block_since = voted_head
             .and_then(|head| context.chain.tree.get_oldest_arrival(head, notarized.header.height));
         let block_deadline = block_since.and_then(|since| {
-            context.env.get_commit_deadline(since.max(self.current.leading_since))
+            let delay = context.env.timing.get_bft_delay();
+            context.env.get_commit_deadline(since.max(self.current.leading_since) + delay)
         });
         let batch_deadline = get_batch_deadline(context, notarized, self.current.leading_since)
             .into_iter()
@@ -318,7 +319,7 @@ impl Bft {
             // B7: an open view would need the same slow quorum for the histories and for each vote.
             let delay = env.timing.get_vote_delay() + env.timing.get_excess_round_trip();
             return env
-                .is_due(deadline + SYNCS_PER_COMMIT * delay)
+                .is_due(deadline + SYNCS_PER_COMMIT * delay + env.timing.get_bft_delay())
                 .then_some("nullify_handover_late");
         }
         let started_at = pending_since.max(self.current.progressed_at);

@@ -17,7 +17,8 @@ use crate::dissemination::fetcher::Fetcher;
 use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::dissemination::peers::{Peers, Timing};
 use crate::policy::{
-    CONTROL_UPLINK_FRACTION, FETCH_DELAY, MAX_CONTROL_BYTES_PER_S, PROCESSING_MARGIN,
+    CONTROL_UPLINK_FRACTION, FETCH_DELAY, FETCH_MARGIN, MAX_CHAIN_BYTES, MAX_CONTROL_BYTES_PER_S,
+    MAX_LINK_BACKLOG, PROCESSING_MARGIN,
 };
 use crate::reindexing::Reindexing;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
@@ -113,6 +114,14 @@ impl Environment {
     /// Returns by how much saturated processors have lengthened the pacing interval.
     pub fn get_congestion(&self) -> Duration {
         self.timing.pacing_interval.saturating_sub(self.config.get_min_pacing_interval())
+    }
+
+    /// F6: returns how long batches wait on their way to most peers, as far as a narrow link can be the cause.
+    /// A fetch within that time would duplicate a queued copy, and so lengthen the queues.
+    pub fn get_link_backlog(&self) -> Duration {
+        let transfer_s = MAX_CHAIN_BYTES as f64 / self.grants.downlink_rate.max(1) as f64;
+        let limit = Duration::from_secs_f64(transfer_s).saturating_sub(FETCH_MARGIN);
+        self.backlog.lane_backlog.min(limit).min(MAX_LINK_BACKLOG)
     }
 
     /// Returns what verification, pacing and queues add to an exchange of one round trip. It grows with
@@ -225,6 +234,7 @@ impl Environment {
     pub fn finish_poll(&mut self) -> Vec<Action> {
         let (round_trip, now) = (self.timing.quorum_round_trip, self.get_time());
         let rate = self.grants.downlink_rate;
+        self.fetcher.selector.link_backlog = self.get_link_backlog();
         for (peer, items) in self.fetcher.take_due_requests(&self.peers, round_trip, rate, now) {
             self.send(Recipient::One(peer), Message::Fetch(items));
         }

@@ -73,7 +73,9 @@ impl Witness {
         if self.unlogged.is_empty() {
             return;
         }
-        if env.is_sync_requested() || env.is_due(idle_since + WITNESS_SYNC_DELAY) {
+        let is_due = env.backlog.is_optional_sync_permitted(env.get_time())
+            && env.is_due(idle_since + WITNESS_SYNC_DELAY);
+        if env.is_sync_requested() || is_due {
             let votes = (std::mem::take(&mut self.unlogged).into_iter())
                 .map(|(signer, kind)| self.peers[signer.as_usize()].last_votes[&kind])
                 .collect();

@@ -55,15 +55,17 @@ impl Validator {
         if !is_urgent && !env.is_due(self.heartbeat_timers.heartbeat_at.saturating_sub(lead_time)) {
             return;
         }
-        env.timing.update_times(&env.config, &env.peers, &env.backlog, env.get_time());
+        env.timing.update_times(&env.config, &env.peers, &env.backlog, &env.grants, env.get_time());
         self.uplink.update_rates(env);
         let is_busy = env.grants.get_total_rate() > BUSY_BYTES_PER_S;
+        env.backlog.is_vote_expected = self.instance.is_commit_expected();
+        let is_sync_permitted = env.backlog.is_optional_sync_permitted(env.get_time());
         // A saturated disk slows the votes, and without their syncs its backlog would not be measured.
-        if is_busy {
+        if is_busy && is_sync_permitted {
             env.request_sync();
         }
         // B7. The empty record gives the sync something to write.
-        if env.backlog.is_sync_duration_stale(env.get_time()) {
+        if is_sync_permitted && env.backlog.is_sync_duration_stale(env.get_time()) {
             let (votes, log_identities) = Default::default();
             env.log(Record::State(StateRecord::Witnessed { votes, log_identities }));
             env.request_sync();

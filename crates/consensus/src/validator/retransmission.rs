@@ -10,7 +10,7 @@ use kiravale_types::{
 use super::Validator;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
-use crate::instance::Context;
+use crate::instance::{Context, InstanceSummary};
 use crate::policy::{
     CONTROL_BURST, MAX_ASSIST_INTERVAL, MAX_DOWNLOAD_ASSIST_INTERVAL, RESEND_TIMEOUT,
 };
@@ -28,10 +28,19 @@ pub(super) struct Retransmission {
     assistance: Vec<Assistance>,
     /// The peers that have connected, and get the instance's messages once they can use them.
     deferred_peers: ValidatorSet,
-    /// The bytes of earlier certificates that may be resent to all peers.
+    /// The bytes that may be resent to all peers.
     broadcast_budget: TokenBucket,
     /// By peer, the same for that peer alone.
     peer_budgets: Vec<TokenBucket>,
+}
+
+/// Why messages are resent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResendCause {
+    /// The recipient did not get them, or could not use them.
+    Loss,
+    /// It has probably got them, or they are still on their way.
+    Timeout,
 }
 
 /// The last answer to a heartbeat that showed its sender behind.
@@ -56,25 +65,33 @@ impl Retransmission {
         }
     }
 
-    /// Keeps the last certificate of each kind in `messages`, and earlier ones within the budget of
-    /// `recipient`. Their number grows with a stall, and a peer fetches any that a proposal needs (B1).
-    fn limit_certificates(
+    /// Limits `messages` to the budget of `recipient`. Their number grows with a stall, and their length
+    /// with the validator count. Plain votes always stay. The last certificate of each kind, proposals and
+    /// histories stay together, and earlier certificates get what is left. A peer fetches any that it needs.
+    fn limit_messages(
         &mut self,
         env: &Environment,
-        recipient: Recipient,
+        (recipient, cause): (Recipient, ResendCause),
         messages: &mut Vec<Message>,
     ) {
         let budget = match recipient {
             Recipient::All => &mut self.broadcast_budget,
             Recipient::One(peer) => &mut self.peer_budgets[peer.as_usize()],
         };
-        budget.set_rate(env.compute_control_rate(), env.get_time());
-        let mut kinds = BTreeSet::new();
+        let now = env.get_time();
+        budget.set_rate(env.compute_control_rate(), now);
+        let (is_ready, mut kinds) = (budget.get_ready_time() <= now, BTreeSet::new());
         messages.reverse();
-        messages.retain(|message| {
-            let Message::Certificate(votes) = message else { return true };
-            let byte_count = size_of_val(votes.signatures.as_slice());
-            kinds.insert(votes.body.kind) || budget.try_take_tokens(byte_count, env.get_time())
+        messages.retain(|message| match message {
+            Message::Vote(_) => true,
+            Message::Certificate(votes) if !kinds.insert(votes.body.kind) => {
+                budget.try_take_tokens(message.compute_size(), now)
+            }
+            _ if cause == ResendCause::Loss => true,
+            _ => {
+                budget.take_tokens(message.compute_size() * usize::from(is_ready), now);
+                is_ready
+            }
         });
         messages.reverse();
     }
@@ -105,7 +122,7 @@ impl Validator {
 
         if is_resend_due && !env.peers.is_far_behind(env.config.own_index) {
             self.context.env.count_branch("resent_on_timeout");
-            self.resend_instance_messages(Recipient::All);
+            self.resend_messages(Recipient::All, ResendCause::Timeout);
         }
     }
 
@@ -139,8 +156,10 @@ impl Validator {
         let is_deferral_over =
             self.retransmission.deferred_peers.contains(from) && !heartbeat.is_download_only();
         if self.resend_head(from, heartbeat) || is_deferral_over {
+            let was_deferred = self.retransmission.deferred_peers.contains(from);
+            let cause = if was_deferred { ResendCause::Loss } else { ResendCause::Timeout };
             self.retransmission.deferred_peers.remove(from);
-            self.resend_instance_messages(Recipient::One(from));
+            self.resend_messages(Recipient::One(from), cause);
         }
     }
 
@@ -184,21 +203,29 @@ impl Validator {
         }
     }
 
+    /// Resends what `recipient` has lost, or has not been sent.
     pub(super) fn resend_instance_messages(&mut self, recipient: Recipient) {
-        let mut retained = self.instance.get_retained_messages(&self.context);
-        let terms = self.context.env.config.parameters.term_length;
-        let first_term =
-            terms.get_term(self.instance.get_summary().view).saturating_sub(RESENT_TERM_COUNT);
-        retained.retain(|message| {
-            !matches!(message, Message::Certificate(votes)
-                if votes.body.kind == VoteKind::Nullify && terms.get_term(View(votes.body.round)) < first_term)
-        });
+        self.resend_messages(recipient, ResendCause::Loss);
+    }
+
+    fn resend_messages(&mut self, recipient: Recipient, cause: ResendCause) {
+        let mut messages = self.instance.get_retained_messages(&self.context);
+        let InstanceSummary { epoch, view, .. } = self.instance.get_summary();
         let Context { env, voter, .. } = &mut self.context;
-        self.retransmission.limit_certificates(env, recipient, &mut retained);
-        let epoch = Some(self.instance.get_summary().epoch);
         let votes = voter.iter_resendable().map(Message::from);
-        for message in retained.into_iter().chain(votes.filter(|vote| vote.get_epoch() == epoch)) {
-            env.send(recipient, message);
-        }
+        messages.extend(votes.filter(|vote| vote.get_epoch() == Some(epoch)));
+        let terms = env.config.parameters.term_length;
+        let first_term = terms.get_term(view).saturating_sub(RESENT_TERM_COUNT);
+        // The last vote of a kind can be as old as the epoch.
+        messages.retain(|message| match message {
+            Message::Certificate(votes) if votes.body.kind == VoteKind::Nullify => {
+                terms.get_term(View(votes.body.round)) >= first_term
+            }
+            Message::AbortHistory(_) => self.pending_abort.is_some(),
+            Message::BftProposal(proposal) => proposal.vote.body.round >= view.0,
+            _ => true,
+        });
+        self.retransmission.limit_messages(env, (recipient, cause), &mut messages);
+        messages.into_iter().for_each(|message| env.send(recipient, message));
     }
 }

@@ -1,10 +1,10 @@
-//! L3, D1: the announcements and resent certificates of a stall have a budget.
+//! L3, D1: the announcements and resent messages of a stall have a budget.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-use kiravale_consensus::{Event, Message};
-use kiravale_simulator::Settings;
+use kiravale_consensus::{Event, Message, Parameters};
+use kiravale_simulator::{Settings, Violation};
 use kiravale_types::{ValidatorIndex, VoteKind};
 
 use crate::script::{Outcome, Script, has_kind, run_with_seed};
@@ -103,6 +103,58 @@ fn resent_certificates_do_not_grow_with_the_unfinalized_views() {
         let expected_counts = reconnection_count..3 * reconnection_count;
         assert!(expected_counts.contains(&certificate_count), "{certificate_count} are resent");
         script.deliver_all();
+        script.require_progress(&script.list_nodes())
+    });
+}
+
+/// Counts the abort histories and proposals that validator 0 sends to 1 in [`DURATION_S`] of a stall in
+/// which no notarize vote arrives.
+fn count_resent_messages(script: &mut Script) -> Result<[usize; 2], Violation> {
+    let counts = Rc::new(Cell::new([0; 2]));
+    let counter = counts.clone();
+    script.drop_packets(move |packet| {
+        if (packet.source, packet.destination) == (0, 1) {
+            let increments = [VoteKind::Abort, VoteKind::Propose].map(|it| has_kind(packet, it));
+            counter.set([0, 1].map(|index| counter.get()[index] + usize::from(increments[index])));
+        }
+        has_kind(packet, VoteKind::Notarize) || has_kind(packet, VoteKind::Nullify)
+    });
+    script.submit_new_request(0);
+    script.run_for_ms(2000)?;
+    counts.set([0; 2]);
+    script.run_for_ms(1000 * DURATION_S as u64)?;
+    script.deliver_all();
+    Ok(counts.get())
+}
+
+/// A history has two certificates, so that of every validator to every peer grows with n³.
+#[test]
+fn stall_resends_no_abort_history_after_the_handover() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.observation_window = Parameters::default().observation_window;
+    };
+    run_with_seed(4, 0, edit_settings, |script| {
+        script.wait_for_optimistic_mode()?;
+        script.inject_abort(1);
+        script.require_progress(&script.list_nodes())?;
+        let [history_count, _] = count_resent_messages(script)?;
+        assert_eq!(history_count, 0);
+        script.require_progress(&script.list_nodes())
+    });
+}
+
+/// The budget for each peer is 1 kB/s, which is less than a history and a proposal.
+#[test]
+fn resends_of_a_stalled_handover_stay_within_the_budget() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.uplink_mbit_s = 1.try_into().ok();
+    };
+    run_with_seed(10, 0, edit_settings, |script| {
+        script.wait_for_optimistic_mode()?;
+        script.require_progress(&script.list_nodes())?;
+        script.inject_abort(1);
+        let counts = count_resent_messages(script)?;
+        assert!(counts.iter().all(|count| (1..=2).contains(count)), "{counts:?} are resent");
         script.require_progress(&script.list_nodes())
     });
 }

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use kiravale_consensus::{Message, Parameters};
+use kiravale_consensus::{Message, Parameters, TermLength};
 use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, NodeId, Packet, Settings};
+use kiravale_types::VoteKind;
 
-use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_seed, run_with_settings};
+use crate::script::{
+    Outcome, Script, has_kind, run_bft, run_optimistic, run_with_seed, run_with_settings,
+};
 use crate::slow_links::set_round_trip;
 
 pub fn set_fsync_delay(script: &mut Script, nodes: &[NodeId], fsync_delay: Duration) -> Outcome {
@@ -102,6 +105,34 @@ fn leaders_keep_their_terms_while_all_disks_are_slow() {
     }
 }
 
+/// K650, K8: the heartbeats of the needed validator show no delay, as on a processor that is often taken from it.
+#[test]
+#[should_panic(expected = "terms keep failing")]
+fn terms_stop_failing_while_the_votes_of_a_quorum_miss_the_deadline() {
+    let edit_settings = |settings: &mut Settings| {
+        settings.parameters.pin_bft_mode = true;
+        settings.parameters.term_length = TermLength::DEFAULT;
+    };
+    run_with_settings(4, edit_settings, |script| {
+        let [late, down, ..] = script.assign_roles();
+        script.kill_node(down);
+        script.set_request_rate(1.0);
+        script.hold_packets(move |it| it.source == late && has_kind(it, VoteKind::Notarize));
+        let count_failures = |script: &mut Script, release_count| {
+            let initial_count = script.count_branch("view_nullified");
+            for _ in 0..release_count {
+                script.run_for_ms(1100)?;
+                script.release_packets(|_| true);
+            }
+            Ok(script.count_branch("view_nullified") - initial_count)
+        };
+        assert_ne!(count_failures(script, 30)?, 0);
+        assert_eq!(count_failures(script, 15)?, 0, "terms keep failing");
+        script.deliver_all();
+        script.drain_clients()
+    });
+}
+
 /// S2: in BFT mode such a cluster takes over 2 s for a commit.
 #[test]
 fn optimistic_mode_returns_while_all_disks_are_slow() {
@@ -125,9 +156,7 @@ fn optimistic_mode_returns_while_all_disks_are_slow() {
     });
 }
 
-/// K69.
 #[test]
-#[should_panic(expected = "a request takes over")]
 fn slower_of_a_slow_disk_and_a_slow_link_delays_no_request() {
     commit_with_slow_disk_and_slow_link(6);
 }

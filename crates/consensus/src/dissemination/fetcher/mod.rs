@@ -281,6 +281,7 @@ impl Fetch {
             // An answer that is late because it is large still arrives.
             FetchItem::Batch(_) | FetchItem::Chain(..) => {
                 (FETCH_MARGIN * (self.request_count + 1)).min(FETCH_RETRY_DELAY)
+                    + selector.link_backlog
             }
             _ => FETCH_MARGIN,
         };

@@ -16,6 +16,8 @@ pub(crate) struct HolderSelector {
     pub is_urgent: bool,
     /// D5: whether catch-up shares the link with the answers.
     pub is_downloading: bool,
+    /// What queues on narrow links add to the wait for an answer with batches.
+    pub link_backlog: Duration,
     weak_quorum: usize,
     /// By peer, when the penalty for its unanswered requests has decayed to zero.
     penalties_expire_at: Vec<Duration>,
@@ -27,6 +29,7 @@ impl HolderSelector {
             leader: None,
             is_urgent: false,
             is_downloading: false,
+            link_backlog: Duration::ZERO,
             weak_quorum: committee.get_weak_quorum(),
             penalties_expire_at: vec![Duration::ZERO; committee.get_size()],
         }

@@ -27,7 +27,11 @@ pub(crate) struct BacklogMeter {
     late_builds: JobQueue,
     syncs: JobQueue,
     last_sync_duration: Duration,
+    /// The duration that the last two syncs have both reached.
+    repeated_sync_duration: Duration,
     last_sync_ended_at: Duration,
+    /// Whether work was pending at the last heartbeat, so that an own vote will soon need a sync.
+    pub is_vote_expected: bool,
     last_build_duration: Duration,
     last_build_lateness: Duration,
     last_build_ended_at: Duration,
@@ -74,7 +78,9 @@ impl BacklogMeter {
     }
 
     pub fn finish_sync(&mut self, ticket: SyncTicket, now: Duration) {
-        self.last_sync_duration = self.syncs.get_age(now);
+        let duration = self.syncs.get_age(now);
+        self.repeated_sync_duration = self.last_sync_duration.min(duration);
+        self.last_sync_duration = duration;
         self.last_sync_ended_at = now;
         self.finish_job(Job::Sync(ticket));
     }
@@ -112,6 +118,16 @@ impl BacklogMeter {
         self.syncs.0.is_empty()
             && self.last_sync_duration > NORMAL_SYNC_DURATION
             && self.last_sync_ended_at + SLOW_JOB_RETENTION <= now
+    }
+
+    /// B7: returns whether a sync that no vote needs may start. The next vote would wait for it, so on a
+    /// slow disk it leaves the peers the time for their own syncs, which precede that vote.
+    pub fn is_optional_sync_permitted(&self, now: Duration) -> bool {
+        let excess = self.repeated_sync_duration.saturating_sub(NORMAL_SYNC_DURATION);
+        !self.is_vote_expected
+            || excess.is_zero()
+            || (self.syncs.0.is_empty()
+                && self.last_sync_ended_at + SYNCS_PER_COMMIT * excess <= now)
     }
 
     /// Returns the time from the request of the last sync to its end, or of the running one if longer.

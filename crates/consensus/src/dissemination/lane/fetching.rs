@@ -169,7 +169,7 @@ impl Lanes {
 /// Returns by how much longer a fetch waits while most links queue. Proposals and announcements pass the
 /// queued batches, and a second copy of each would lengthen those queues.
 fn compute_queueing_margin(env: &Environment) -> Duration {
-    2 * env.get_congestion()
+    2 * env.get_congestion() + env.get_link_backlog()
 }
 
 /// Returns all ids from `first_sequence` to the sequence number of `id`, in its incarnation.

@@ -8,12 +8,13 @@ use kiravale_types::ValidatorIndex;
 use super::Peers;
 use super::round_trips::{compute_median, select_lowest};
 use crate::Config;
-use crate::dissemination::flow::BacklogMeter;
+use crate::dissemination::flow::{BacklogMeter, Grants};
 use crate::policy::{
-    CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_PACING_INTERVAL, MAX_ROUND_TRIP,
-    NORMAL_QUEUEING_DELAY, NORMAL_ROUND_TRIP, NORMAL_SYNC_DURATION, PACING_GAIN,
-    SATURATED_PACING_GAIN, SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN,
-    SYNCS_PER_COMMIT, TARGET_BACKLOG, UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
+    BLOCK_CONTROL_BYTES, BLOCK_UPLINK_FRACTION, DEFAULT_ROUND_TRIP, LINK_PACING_DURATION,
+    MAX_LINK_INTERVAL, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY,
+    NORMAL_ROUND_TRIP, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
+    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
 
 pub(crate) struct Timing {
@@ -40,6 +41,8 @@ pub(crate) struct Timing {
     /// F8: the time between two proposals. A block costs every validator the same, so this is the median
     /// of their pacing intervals.
     pub block_interval: Duration,
+    /// F8: until when the rate of the uplink limits both intervals, because it has had a queue.
+    link_pacing_until: Duration,
     /// O4: until when heartbeats ask for every vote.
     pub needs_all_votes_until: Duration,
 }
@@ -55,6 +58,7 @@ impl Timing {
             commit_timeout: config.parameters.progress_timeout,
             pacing_interval: config.get_min_pacing_interval(),
             block_interval: config.get_min_pacing_interval(),
+            link_pacing_until: Duration::ZERO,
             needs_all_votes_until: Duration::ZERO,
         }
     }
@@ -74,6 +78,12 @@ impl Timing {
         self.quorum_sync_duration.saturating_sub(NORMAL_SYNC_DURATION)
     }
 
+    /// F5: returns what BFT mode adds to `commit_timeout`. Work can also wait for the syncs of the leader's
+    /// previous view or of the abort histories, and each sync for the running one.
+    pub fn get_bft_delay(&self) -> Duration {
+        SYNCS_PER_COMMIT * self.get_sync_delay()
+    }
+
     /// A1, S5: returns whether a sequencer with `sync_duration` would be slower than BFT mode.
     /// The round trip is the one that a quorum reports, so a candidate and its peers apply one threshold.
     pub fn is_disk_slow(&self, peers: &Peers, sync_duration: Duration) -> bool {
@@ -89,6 +99,7 @@ impl Timing {
         config: &Config,
         peers: &Peers,
         backlog: &BacklogMeter,
+        grants: &Grants,
         now: Duration,
     ) {
         let Config { committee, parameters, .. } = config;
@@ -105,14 +116,18 @@ impl Timing {
         let get_excess = |peer: ValidatorIndex, sample_count| {
             peers.peers[peer.as_usize()].round_trips.get_excess(sample_count)
         };
+        // A link that becomes that slow is silent at first. Its median would then make it look fast.
+        let get_round_trip = |peer| match get_excess(peer, 1) {
+            Duration::ZERO => peers.get_round_trip(peer),
+            excess => MAX_ROUND_TRIP + excess,
+        };
         let voters = || alive().filter(|&peer| peers.is_voting(peer));
         let get_excesses = |peer| {
             let (sync_duration, build_duration) = get_durations(peer);
             [
                 sync_duration.saturating_sub(NORMAL_SYNC_DURATION),
                 build_duration.saturating_sub(TARGET_BACKLOG),
-                peers.get_round_trip(peer).saturating_sub(NORMAL_ROUND_TRIP)
-                    + get_excess(peer, CURRENT_ROUND_TRIP_SAMPLE_COUNT),
+                get_round_trip(peer).saturating_sub(NORMAL_ROUND_TRIP),
             ]
         };
         let max_excess = find_uncovered_excess(&Vec::from_iter(voters().map(get_excesses)), quorum);
@@ -130,15 +145,14 @@ impl Timing {
         };
         self.quorum_sync_duration = select_duration(&|peer| get_durations(peer).0);
         self.quorum_build_duration = select_duration(&|peer| get_durations(peer).1);
-        let current = select_for_quorum(&|peer| peers.get_round_trip(peer));
-        let unloaded = select_for_quorum(&|peer| peers.get_unloaded_round_trip(peer));
+        let current = select_for_quorum(&get_round_trip);
+        let unloaded = select_for_quorum(&|peer| {
+            peers.get_unloaded_round_trip(peer) + get_excess(peer, UNLOADED_ROUND_TRIP_SAMPLE_COUNT)
+        });
         if let Some((current, unloaded)) = current.zip(unloaded) {
-            let select_excess = |sample_count| {
-                select_for_quorum(&|peer| get_excess(peer, sample_count)).unwrap_or_default()
-            };
-            self.quorum_round_trip = current + select_excess(CURRENT_ROUND_TRIP_SAMPLE_COUNT);
-            let unloaded = unloaded + select_excess(UNLOADED_ROUND_TRIP_SAMPLE_COUNT);
-            self.commit_timeout = parameters.progress_timeout.max(4 * unloaded)
+            self.quorum_round_trip = current;
+            // F5: no leader could meet a shorter deadline, so it would only add draws to a congestion.
+            self.commit_timeout = parameters.progress_timeout.max(4 * unloaded).max(3 * current)
                 + SYNCS_PER_COMMIT * self.get_sync_delay();
         }
         let heartbeats = alive().filter_map(|peer| peers.get_heartbeat(peer));
@@ -159,13 +173,29 @@ impl Timing {
         let target = config.get_min_pacing_interval()
             + PACING_GAIN * queueing_delay.saturating_sub(NORMAL_QUEUEING_DELAY)
             + SATURATED_PACING_GAIN * queueing_delay.saturating_sub(SATURATED_QUEUEING_DELAY);
-        self.pacing_interval = ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL);
+        if now < grants.uplink_full_until || queueing_delay > SATURATED_QUEUEING_DELAY {
+            self.link_pacing_until = now + LINK_PACING_DURATION;
+        }
+        let link_interval = compute_link_interval(committee.get_size(), grants.uplink_rate)
+            * u32::from(now < self.link_pacing_until);
+        self.pacing_interval =
+            ((3 * self.pacing_interval + target) / 4).min(MAX_PACING_INTERVAL).max(link_interval);
         let get_interval = |peer| match peers.get_heartbeat(peer) {
             Some(heartbeat) => Duration::from_millis(heartbeat.pacing_interval_ms.into()),
             None => self.pacing_interval,
         };
-        self.block_interval = compute_median(current().map(get_interval)).min(MAX_PACING_INTERVAL);
+        self.block_interval =
+            compute_median(current().map(get_interval)).clamp(link_interval, MAX_LINK_INTERVAL);
     }
+}
+
+/// F8: returns the shortest time between blocks at which their control messages leave room for batches.
+/// Those pass the queued batches, so no grant limits them, and only a leader's own uplink shows their queue.
+fn compute_link_interval(validator_count: usize, uplink_rate: u64) -> Duration {
+    let [fixed_bytes, validator_bytes] = BLOCK_CONTROL_BYTES;
+    let byte_count = (validator_count - 1) * (fixed_bytes + validator_count * validator_bytes);
+    let rate = BLOCK_UPLINK_FRACTION * uplink_rate.max(1) as f64;
+    Duration::from_secs_f64(byte_count as f64 / rate).min(MAX_LINK_INTERVAL)
 }
 
 /// B7: returns the total excess of the fastest quorum, if the timeouts would not cover it. `excesses` has

@@ -13,7 +13,9 @@ use crate::load::{Environment, Kind, costs};
 
 /// A download ends at the first certificate after this many bytes.
 const DOWNLOAD_BYTES: usize = 8 << 20;
-/// The time after which a download is repeated from the next source.
+/// On a narrow link it ends after this transmission time, because real chunks are imported as they arrive.
+const DOWNLOAD_DURATION_S: f64 = 0.5;
+/// The time after which a download is repeated from the next source. It doubles until one arrives.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -25,6 +27,10 @@ pub(in crate::load) struct LedgerThread {
     target_height: usize,
     sources: Vec<ValidatorIndex>,
     failure_count: usize,
+    /// The height above which the running download starts.
+    requested_height: usize,
+    /// The timeout of the running download.
+    timeout: Duration,
     /// No download starts before this time, unless the running one ends.
     next_download_at: Duration,
 }
@@ -92,9 +98,11 @@ impl Process {
 
     pub(super) fn serve_download(&self, peer: ValidatorIndex, start: usize, env: &mut Environment) {
         let (mut end, mut byte_count) = (start, 0);
+        let link_bytes = env.workload.get_link_mbit_s().map(|it| it * 125e3 * DOWNLOAD_DURATION_S);
+        let max_bytes = link_bytes.map_or(DOWNLOAD_BYTES, |it| DOWNLOAD_BYTES.min(it as usize));
         for block in env.ledger.blocks.get(start..self.ledger.height).unwrap_or_default() {
             (end, byte_count) = (end + 1, byte_count + block.byte_count);
-            if byte_count >= DOWNLOAD_BYTES && block.head.is_some() {
+            if byte_count >= max_bytes && block.head.is_some() {
                 break;
             }
         }
@@ -116,7 +124,10 @@ impl Process {
         if indexes.contains(&self.ledger.queued_height) {
             self.push_ledger_work(LedgerWork::Import(indexes.end), env);
         }
-        self.ledger.next_download_at = Duration::ZERO;
+        // The late answer to an earlier request would otherwise start a second series of downloads.
+        if indexes.start == self.ledger.requested_height {
+            self.ledger.next_download_at = Duration::ZERO;
+        }
         self.request_download(env);
     }
 
@@ -128,8 +139,10 @@ impl Process {
             && !ledger.sources.is_empty()
         {
             // The previous download has timed out.
-            ledger.failure_count += usize::from(!ledger.next_download_at.is_zero());
-            ledger.next_download_at = now + DOWNLOAD_TIMEOUT;
+            let has_failed = !ledger.next_download_at.is_zero();
+            ledger.failure_count += usize::from(has_failed);
+            ledger.timeout = if has_failed { 2 * ledger.timeout } else { DOWNLOAD_TIMEOUT };
+            (ledger.requested_height, ledger.next_download_at) = (height, now + ledger.timeout);
             // A real download uses all sources at once, so the colluders together cost one timeout.
             let is_usable = |source: &&ValidatorIndex| {
                 ledger.failure_count == 0 || !env.coalition.contains(**source)

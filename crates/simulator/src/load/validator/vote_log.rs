@@ -1,4 +1,4 @@
-//! The vote log's thread: one write and one fsync for all waiting records.
+//! The vote log's thread: one write and one sync for all waiting records.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use crate::load::{Environment, costs};
 const ROTATION_BYTES: usize = 64 << 20;
 /// The assumed length of a record that is not a batch.
 const STATE_RECORD_BYTES: usize = 512;
+/// D1: one of the log, and then one of its mark.
+const FSYNCS_PER_SYNC: u32 = 2;
 
 #[derive(Default)]
 pub(in crate::load) struct VoteLog {
@@ -78,7 +80,7 @@ impl Process {
         let byte_count = self.log.running_sync.map_or(0, |(_, byte_count)| byte_count);
         let written_at = env.write_to_disk(self.id.validator, byte_count);
         self.set_timer(
-            written_at + costs::SYNC_LATENCY + self.log.fsync_delay,
+            written_at + costs::SYNC_LATENCY + FSYNCS_PER_SYNC * self.log.fsync_delay,
             Work::FinishSync,
             env,
         );
