@@ -10,11 +10,12 @@ use anyhow::{Context, Result};
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Parser, Subcommand};
 use kiravale_simulator::load::coalition::{Finding, SearchSettings, Strategy, search_strategies};
-use kiravale_simulator::load::{LoadSettings, Table, run_workload};
+use kiravale_simulator::load::{FaultScenario, LoadSettings, Table, run_workload};
 use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 use kiravale_types::text_file::parse_text_file;
 use kiravale_workload::Workload;
+use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
 
 #[global_allocator]
@@ -82,6 +83,21 @@ enum Command {
         /// The number of threads [default: the number of cores]
         #[arg(long)]
         threads: Option<NonZeroUsize>,
+    },
+    /// Runs consecutive seeds of drawn hardware, loads and benign faults, and reports each stall.
+    Faults {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        first_seed: u64,
+        /// The number of seeds.
+        #[arg(long, default_value_t = 100)]
+        seed_count: u64,
+        /// Skips the seeds with more validators. One run of 100 takes minutes.
+        #[arg(long, default_value_t = MAX_VALIDATOR_COUNT)]
+        max_validators: usize,
+        /// Receives the workload file of each seed, for `load` or `kiravale bench`.
+        #[arg(long)]
+        output_directory: Option<PathBuf>,
     },
     /// Runs one seed and prints the end of its trace.
     Replay {
@@ -153,6 +169,13 @@ fn main() -> Result<ExitCode> {
             write_report(report_path, &report)?;
             report.certified_count < report.offered_count
         }
+        Command::Faults { first_seed, seed_count, max_validators, output_directory } => (first_seed
+            ..first_seed.saturating_add(seed_count))
+            .map(|seed| (seed, FaultScenario::generate(seed, validators)))
+            .filter(|(_, scenario)| scenario.validator_count <= max_validators)
+            .par_bridge()
+            .map(|(seed, it)| run_fault_scenario(seed, &it, output_directory.as_deref()))
+            .try_reduce(|| false, |first, second| Ok(first || second))?,
         Command::Replay { seed, lines } => {
             let report = run_seed(seed, validators, lines);
             println!("{report}");
@@ -194,6 +217,30 @@ fn run_search(
     )?;
     findings.iter().for_each(|finding| println!("{finding}"));
     findings.first().map_or(Ok(()), |finding| write_finding("best", finding))
+}
+
+/// Returns whether the run broke a promise.
+fn run_fault_scenario(
+    seed: u64,
+    scenario: &FaultScenario,
+    output_directory: Option<&Path>,
+) -> Result<bool> {
+    if let Some(directory) = output_directory {
+        fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+        write_file(&directory.join(format!("{seed}.toml")), scenario.workload_text.as_bytes())?;
+    }
+    let report = scenario.run_workload().with_context(|| format!("seed {seed}"))?;
+    let violation = scenario.find_violation(&report);
+    let verdict = if FaultScenario::is_overloaded(&report) { "ok, overloaded" } else { "ok" };
+    println!(
+        "seed {seed}: {} validators, gap {:.2} s, late latency {:.2} s, {} switches: {}",
+        scenario.validator_count,
+        scenario.get_checked_gap_s(&report),
+        FaultScenario::get_late_latency_s(&report),
+        report.mode_switches.len(),
+        violation.as_deref().unwrap_or(verdict),
+    );
+    Ok(violation.is_some())
 }
 
 fn read_strategy(path: &Path) -> Result<Strategy> {

@@ -1,10 +1,12 @@
 //! Workloads on finite processors and links. Every time is simulated.
 
 mod coalitions;
+mod fault_search;
 mod known_issues;
 mod overload;
 mod rotation;
 mod search;
+mod stalls;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
