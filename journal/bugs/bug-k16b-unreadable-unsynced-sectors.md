@@ -11,6 +11,9 @@ Since [L3](bug-l3-bad-sectors-drop-synced-votes.md) the mark is synced before a 
 **Fix.** If the mark is that of the fsync directly before the group, the group is a torn tail. Release 0.4.0 does not sync its mark, so a synced mark has
 another checksum, `checksum(1)`. An older, absent or invalid mark proves nothing, and the log is then lost as before.
 
+**A related fix.** A model-made test noted that recovery rewrote only the first sector of a destroyed parity slot, so the check of S1 would report the second as damage.
+It now writes both (`recovery_rewrites_both_sectors_of_a_slot_that_a_power_loss_has_destroyed`).
+
 **What remains.** Two bad sectors of a completed fsync lose the log, which is reported. That is a loss of synced data, and any code has such a number.
 
 **Tests.** `log_survives_a_power_loss_that_leaves_several_unsynced_sectors_unreadable` fails without the fix.

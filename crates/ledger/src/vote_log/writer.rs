@@ -9,7 +9,9 @@ use super::format::{
     END_OF_FILE, FILE_HEADER_BYTES, FileHeader, RECORD_HEADER_BYTES, RecordHeader, SECTOR_BYTES,
     SyncMark,
 };
-use super::parity::{INITIAL_GROUP_COUNT, PARITY_AREA_BYTES, ParityEncoder, encode_initial_area};
+use super::parity::{
+    INITIAL_GROUP_COUNT, PARITY_AREA_BYTES, ParityEncoder, SLOT_BYTES, encode_initial_area,
+};
 use crate::{AppendFile, StorageKey};
 
 /// Appends are written without waiting for a sync once this many bytes are buffered.
@@ -63,7 +65,8 @@ impl<A: AppendFile> FileWriter<A> {
     pub fn resume_file(&mut self, last_group_number: u64) -> io::Result<()> {
         self.sync_file()?;
         self.start_parity(last_group_number);
-        self.write_parity()?;
+        // The power loss may have left either sector of that slot unreadable.
+        self.write_parity(SLOT_BYTES)?;
         self.file.sync_data()
     }
 
@@ -132,16 +135,18 @@ impl<A: AppendFile> FileWriter<A> {
         self.parity = self.header.get_parity_area().map(|area| (area.start, encoder.into()));
     }
 
-    fn write_parity(&mut self) -> io::Result<()> {
+    /// Writes the slot of the current group, with zeros up to `min_bytes`.
+    fn write_parity(&mut self, min_bytes: usize) -> io::Result<()> {
         let Some((area_offset, encoder)) = &mut self.parity else { return Ok(()) };
-        let (slot_offset, slot) = encoder.finish_group();
+        let (slot_offset, mut slot) = encoder.finish_group();
+        slot.resize(slot.len().max(min_bytes), 0);
         self.file.overwrite_bytes(*area_offset + slot_offset, &slot)
     }
 
     fn sync_buffer(&mut self) -> io::Result<()> {
         if self.synced_length < self.get_length() {
             self.write_buffer()?;
-            self.write_parity().inspect_err(|_| self.remove_unsynced_bytes())?;
+            self.write_parity(0).inspect_err(|_| self.remove_unsynced_bytes())?;
             self.file.sync_data().inspect_err(|_| self.remove_unsynced_bytes())?;
             self.synced_length = self.written_length;
         }

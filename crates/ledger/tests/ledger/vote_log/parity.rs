@@ -213,6 +213,16 @@ fn log_with_a_torn_mark_survives_a_power_loss_at_every_operation_of_its_recovery
     }
 }
 
+/// The check of S1 reads the whole file, and would report such a sector as damage.
+#[test]
+fn recovery_rewrites_both_sectors_of_a_slot_that_a_power_loss_has_destroyed() {
+    use SectorState::{Unreadable, Written};
+    let disk = LastSync::new(vec![7; 10], false).build_disk(&[Unreadable, Unreadable, Written]);
+    assert!(!is_lost(&disk));
+    let length = disk.measure_file(&get_path(1)).unwrap();
+    assert_eq!(disk.read_prefix(&get_path(1), 0..length).unwrap().len() as u64, length);
+}
+
 #[test]
 fn sync_of_a_short_record_writes_two_sectors() {
     let LastSync { before, after, .. } = LastSync::new(vec![7; 3000], false);
