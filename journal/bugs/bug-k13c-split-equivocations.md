@@ -20,4 +20,5 @@ conflict is such a vote. An announcement of a batch is answered likewise. The ev
 forged votes, and the absence of reports without a fault.
 
 **Cost.** Three control messages. A faulty peer can make each link carry 10 KB/s of reports, or 1% of a slower uplink's share. Slots stay for at least 5 s.
-The processor time was not measured.
+In the load simulator with 31 validators, 40,000 tx/s without a fault cause no report, in either mode. `lost_draws` with seed 35 causes 159 reports. They add 1.7 Mbit/s
+to the 30 Mbit/s of all validators together, and 11.5 Mbit/s in the worst second. The processor time was not measured.

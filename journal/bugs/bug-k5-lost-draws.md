@@ -60,6 +60,8 @@ the same lanes. Voters now also pass over a proposal that omits any batch that w
 | **One deadline** | 0, 3.9 s | 1, 3.23 s |
 | Half a deadline | Not run | 1, 3.23 s |
 
+With the kept rule, 100 seeds of `lost_draws` wait at most 4.0 s.
+
 F5 already assumes that an honest leader gets a pending batch within one deadline. The rule does not apply after a failed open view, so that voters
 who disagree on what is pending still converge. It requires only 512 KiB / f of a lane: colluders could lower an honest proposer's own limit with a new incarnation.
 

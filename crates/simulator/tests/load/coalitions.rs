@@ -110,7 +110,15 @@ fn consecutive_lost_draws_cause_no_stall() {
     assert!(reports.iter().any(|report| report.count_lost_draws() >= 2));
 }
 
-/// The previous test has seeds with more lost draws.
+#[test]
+#[ignore = "takes about 10 minutes"]
+fn lost_draws_cause_no_stall_in_100_seeds() {
+    for seed in 1..=100 {
+        assert_no_stall(&run_strategy(read_workload("search/world"), "lost_draws", seed));
+    }
+}
+
+/// The previous tests have seeds with more lost draws.
 #[test]
 fn fewer_than_two_lost_draws_cause_no_stall() {
     let mut checked_count = 0;
