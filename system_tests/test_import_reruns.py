@@ -11,7 +11,6 @@ from uuid import UUID, uuid4
 
 import pytest
 
-from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_row_results import derive_id, submit_rows
 
@@ -168,7 +167,6 @@ def test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused(devn
     assert len(texts) == 1
 
 
-@mark_open_bug("L1")
 def test_such_a_row_is_refused_behind_the_unrecorded_rows_of_other_trades(devnet: Devnet) -> None:
     trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
     submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
@@ -176,4 +174,15 @@ def test_such_a_row_is_refused_behind_the_unrecorded_rows_of_other_trades(devnet
     rows = [{"kind": "payment_release", "trade_id": it, "payload": "a\nb\nc"} for it in trade_ids]
     submit_rows(devnet, rows, f"--import-id={trade_id}")
     texts = read_texts(devnet, trade_id)
-    require_promise(len(texts) == 1, f"the row has {len(texts)} records")
+    assert len(texts) == 1
+
+
+def test_such_a_row_is_refused_behind_the_first_page_of_its_trade(devnet: Devnet) -> None:
+    trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
+    # A page of a timeline ends at 1 MiB.
+    rows = [{"kind": "payment_release", "trade_id": trade_id, "payload": "x" * 250_000}] * 12
+    submit_rows(devnet, rows, f"--import-id={uuid4().hex}")
+    submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
+    process = import_rows(devnet, trade_id, ["a\nb\nc"])
+    assert process.returncode == 1 and "a release before 0.4.0" in process.stderr
+    assert len(read_texts(devnet, trade_id)) == len(rows) + 1

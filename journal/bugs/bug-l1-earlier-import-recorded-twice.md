@@ -17,14 +17,18 @@ Refusing every match: a recurring payment would need a `request_id` for good.
 their earlier id is a public hash of the plaintext.
 
 **Mixed line ends.** If a row mixed several kinds of line end within its payload, a converted copy has lost the bytes that give its id, and [enumerating them](bug-k36-line-ends.md) failed. The record still has them. So the
-command reads the first timeline page of the first 8 trades that have a row with several line ends, and derives the id from each record with such a row's text. One match refuses the file, and those releases sent rows in order.
-`test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused` in `system_tests/test_import_reruns.py` was the expected failure.
+command reads the whole timeline of each trade that has a row with several line ends, and derives the id from each record with such a row's text. One match refuses the file.
 
-**Still open.** Such a copy is accepted if no row of the old import is on those pages: it was interrupted and the copy is reordered, or each of those trades already had a page of records. Reading every timeline takes f + 1 calls for each trade,
-and downloads every payload, in the first run of every file with multi-line payloads. `test_such_a_row_is_refused_behind_the_unrecorded_rows_of_other_trades` is the expected failure.
+**Failed attempt.** Only the first page of the first 8 such trades was read. That missed a reordered copy of an interrupted import, and a trade that already had a page of records.
+No cheaper filter is exact: a converted copy looks like any other file, and a client of an earlier release can have sent its rows at any time.
+
+`test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused` and the two tests `test_such_a_row_is_refused_behind_...` in `system_tests/test_import_reruns.py` fail without these fixes.
 
 **Test.** Interrupted imports of the real releases 0.1.0 to 0.3.0 were refused after an upgrade. `a_file_of_release_0_3_0_is_told_from_one_that_shares_its_rows`
 has that release's ids and tags. Also `test_rows_that_release_0_3_0_imported_are_not_recorded_again` and `test_a_converted_copy_of_an_interrupted_earlier_import_is_refused` in
 `system_tests/test_row_results.py`, which fail without the fix.
 
-**Cost.** The first run of an import reads its file once more, and looks up each row without an id (four ids for a row with line ends). It reads up to 8 pages of timelines, which wait while f + 1 validators lack a trade index. Unmeasured.
+**Cost.** The first run of an import reads its file once more, and looks up each row without an id (four ids for a row with line ends). That is unmeasured.
+It also reads a timeline from f + 1 validators for each trade with a plain row that has several line ends and no `request_id`, 32 at a time, and waits while they lack a trade index.
+A file of 10,000 such trades takes 8.4 to 8.6 s instead of 0.5 to 0.6 s on one loaded machine (three alternating runs; a debug build against a release build). The default read budget allows 1,900 trades a second.
+At a round trip of 300 ms, the three round trips of each read allow about 35 a second, which is unmeasured. A rerun reads no timeline.

@@ -3,7 +3,7 @@
 //! Those releases had no import ids, so an import cannot continue their work. It must be refused if it
 //! may repeat it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use kiravale_types::row_content::{list_line_end_forms, normalize_line_ends};
 use kiravale_types::{Digest, EntryKind, Request, RequestId};
@@ -15,9 +15,6 @@ use crate::{Record, RequestOrigin};
 /// From release 0.2.0, a row's `expires_at` equals its file's id modulo this.
 const TAG_MODULUS_MS: u64 = 1 << 20;
 
-/// Each takes one page of a timeline.
-const MAX_SEARCHED_TRADE_COUNT: usize = 8;
-
 /// Accumulates the rows of one file, as an earlier release would have identified them.
 #[derive(Default)]
 pub struct EarlierImport {
@@ -28,9 +25,9 @@ pub struct EarlierImport {
     candidates: Vec<(u64, RequestId)>,
     /// Whether a conversion of line ends may have changed `file_id`.
     has_line_ends: bool,
-    /// The first trades with a row that has several line ends, and so may have mixed them before a conversion.
-    searched_trades: Vec<String>,
-    /// The line of each such row of those trades, by the id of its form with LF.
+    /// The trades with a row that has several line ends, and so may have mixed them before a conversion.
+    searched_trades: BTreeSet<String>,
+    /// The line of each such row, by the id of its form with LF.
     searched_rows: HashMap<RequestId, u64>,
 }
 
@@ -75,23 +72,18 @@ impl EarlierImport {
         line_number: u64,
         Record { kind, trade_id, payload, .. }: &Record,
     ) {
-        let is_searched = self.searched_trades.contains(trade_id);
-        if !is_searched && self.searched_trades.len() == MAX_SEARCHED_TRADE_COUNT {
-            return;
-        }
         let text = normalize_line_ends(payload);
         if text.iter().filter(|&&it| it == b'\n').count() > 1 {
-            self.searched_trades.extend((!is_searched).then(|| trade_id.clone()));
+            self.searched_trades.insert(trade_id.clone());
             self.searched_rows
                 .entry(derive_row_id(*kind, trade_id, &text, 0))
                 .or_insert(line_number);
         }
     }
 
-    /// Returns the trades whose first records must be passed to [`EarlierImport::add_record`]. One record suffices
-    /// to refuse the file, and those releases sent its rows in order.
+    /// Returns the trades whose records must all be passed to [`EarlierImport::add_record`].
     pub fn list_searched_trades(&self) -> Vec<String> {
-        self.searched_trades.clone()
+        self.searched_trades.iter().cloned().collect()
     }
 
     /// Adds the id of `record` to [`EarlierImport::list_row_ids`] if an earlier release derived it from a row

@@ -3,7 +3,6 @@
 use std::convert::identity;
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
 use kiravale_client::record_file::{EarlierImport, Import, RowError};
 
 use super::input::{Input, RowErrors, read_rows};
@@ -28,10 +27,7 @@ pub async fn check_earlier_import(
     for row in read_rows(file)? {
         earlier.add_row(&row?);
     }
-    let trades = earlier.list_searched_trades();
-    for page in try_join_all(trades.iter().map(|it| lookup.read_first_page(it))).await? {
-        page.entries.iter().for_each(|it| earlier.add_record(&it.entry.request));
-    }
+    lookup.read_timelines(&earlier.list_searched_trades(), |it| earlier.add_record(it)).await?;
     let origins = lookup.find_records(&earlier.list_row_ids(), identity).await?;
     let scoped_states = lookup.find_recorded_ids(&earlier.list_scoped_ids(&origins)).await?;
     let mut errors = RowErrors::default();

@@ -1,13 +1,14 @@
 //! The reads that precede the submission of a file. They are retried while any makes progress.
 
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
-use futures::future::{ready, try_join_all};
-use kiravale_client::{Error, RequestOrigin, Timeline};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use kiravale_client::{Error, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::{Position, RequestId};
+use kiravale_types::{Position, Request, RequestId};
 use tokio::sync::Notify;
 
 use super::window::Window;
@@ -15,6 +16,8 @@ use crate::commands::connection::Connection;
 
 /// At a round trip of 300 ms, this many calls look up 100,000 rows per second.
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
+/// Below a validator's limit of calls per connection.
+const CONCURRENT_TIMELINE_COUNT: usize = 32;
 const MAX_LOOKUP_BYTES: usize = MAX_LOOKUP_ID_COUNT * size_of::<RequestId>();
 /// Sending it to 11 validators takes 0.2 s at 2 Mbit/s.
 const MIN_WINDOW_BYTES: usize = 4 << 10;
@@ -69,13 +72,28 @@ impl<'a> Lookup<'a> {
         Ok(results)
     }
 
-    /// Returns the first page of the timeline of `trade_id` that has an entry.
-    pub async fn read_first_page(&self, trade_id: &str) -> Result<Timeline> {
-        let read = || async {
-            let pages = self.connection.client.read_timeline(trade_id, Position(0));
-            pages.try_filter(|it| ready(!it.entries.is_empty())).try_next().await
+    /// Passes each entry of the timelines of `trade_ids` to `add_record`.
+    pub async fn read_timelines(
+        &self,
+        trade_ids: &[String],
+        add_record: impl FnMut(&Request),
+    ) -> Result<()> {
+        let add_record = &RefCell::new(add_record);
+        let read_timeline = async |trade_id: &String| {
+            let start = Cell::new(Position(0));
+            let read_remaining_pages = || async {
+                let mut pages = self.connection.client.read_timeline(trade_id, start.get());
+                while let Some(page) = pages.try_next().await? {
+                    page.entries.iter().for_each(|it| add_record.borrow_mut()(&it.entry.request));
+                    start.set(page.end);
+                    self.progress.notify_waiters();
+                }
+                Ok(())
+            };
+            self.retry_read(read_remaining_pages).await
         };
-        Ok(self.retry_read(read).await?.unwrap_or_default())
+        let reads = stream::iter(trade_ids).map(read_timeline);
+        reads.buffer_unordered(CONCURRENT_TIMELINE_COUNT).try_collect().await
     }
 
     async fn find_chunk(
