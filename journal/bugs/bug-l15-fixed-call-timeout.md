@@ -10,6 +10,6 @@
 
 **Failed attempt (K978).** The server's own handshake counted, so a silent validator that delayed it by 3 s made a read exceed its timeout of 30 s.
 
-**Test.** `test_a_slow_handshake_extends_the_call_timeout` in `system_tests/test_validator_bugs.py`.
+**Test.** `test_a_slow_handshake_extends_the_call_timeout` in `system_tests/test_validator_bugs.py`, and for K978 `a_server_that_delays_its_handshake_does_not_extend_its_call_timeout`.
 
 **Cost.** A server that delays its handshake can hold a call for 80 s instead of 20 while the client has measured no other. A link below 4 KiB/s with a fast handshake still carries no large response, as in 0.3.0.

@@ -2,6 +2,7 @@
 
 mod signer_failures;
 
+use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{EntryKind, Epoch, SecretKey, ValidatorIndex};
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::submission::SET_PROBE_INTERVAL;
@@ -113,6 +114,18 @@ async fn neither_one_near_nor_one_slow_server_decides_the_timeout_of_a_discovery
     let (client, _) = create_client(&fixture, &fixture.client_keys[1], delays);
     client.get_reader().discover_validator_set().await;
     assert_eq!(client.get_reader().pool.identity.extend_timeout(Duration::ZERO), 3 * delays[2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_delays_its_handshake_does_not_extend_its_call_timeout() {
+    let (fixture, delays) = (TestConsortium::new(4, 2), [0, 2, 2, 3].map(Duration::from_secs));
+    let (client, _) = create_client(&fixture, &fixture.client_keys[1], delays);
+    client.get_reader().discover_validator_set().await;
+    let dialer = &client.get_reader().pool.identity.dialer;
+    assert_eq!(dialer.get_quorum_duration(0), delays[3]);
+    let (slow_server, started_at) = (client.select_validator(ValidatorIndex(3)), Instant::now());
+    slow_server.limit_call(pending::<tonic::Result<()>>()).await.unwrap_err();
+    assert_eq!(started_at.elapsed(), Duration::from_secs(20) + 3 * delays[2]);
 }
 
 #[tokio::test(start_paused = true)]
