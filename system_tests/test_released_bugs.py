@@ -1,7 +1,11 @@
-"""Open bugs that need a request or a ledger of release 0.4.0."""
+"""Open bugs that need a request, a ledger or a validator of release 0.4.0."""
 
+import signal
 import subprocess
+import sys
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from uuid import uuid4
@@ -10,8 +14,12 @@ import pytest
 
 from system_tests import test_released_upgrade
 from system_tests.expected_failures import mark_open_bug, require_promise
-from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet
+from system_tests.faulty_api import delay_requests
+from system_tests.gateway import Gateway
+from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_confidentiality import SUBMIT, export_rows, register_key
+from system_tests.test_encryption_keys import read_state
+from system_tests.test_upgrade import SIGNALING_WRAPPER
 
 released_executable = test_released_upgrade.released_executable
 FAILURE_CODE, REJECTION_CODE = 1, 5
@@ -81,3 +89,61 @@ def test_a_new_governance_key_ends_the_thiefs_encryption_key_under_protocol_4(
         "the thief's encryption key decrypts a record that was submitted after `replace-key`",
     )
     assert "no registered encryption key" in result.stderr, result
+
+
+@mark_open_bug("K924")
+def test_a_copy_that_arrives_after_a_replacement_is_not_recorded_under_protocol_4(
+    protocol_4_devnet: Devnet,
+) -> None:
+    devnet, is_open = protocol_4_devnet, threading.Event()
+    sender_key, old_key = register_key(devnet, 0), register_key(devnet, 1)
+    is_open.set()
+    with (
+        delay_requests(devnet, is_open) as genesis,
+        Gateway(devnet, sender_key, genesis, f"--timeout-s={TIMEOUT_S}") as gateway,
+        ThreadPoolExecutor() as pool,
+    ):
+        gateway.submit_record("earlier", recipients=["member-1"])
+        is_open.clear()
+        call = pool.submit(gateway.submit_record, "delayed", recipients=["member-1"])
+        try:
+            register_key(devnet, 1)
+        finally:
+            is_open.set()
+        position = call.result()["position"]
+    require_promise(
+        read_state(devnet, position, old_key) != "decrypted",
+        "the replaced key decrypts a record that was committed after its replacement",
+    )
+
+
+@mark_open_bug("K820")
+def test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_binary(
+    tmp_path: Path, released_executable: Path
+) -> None:
+    devnet, wrapper_path = Devnet(tmp_path, released_executable), tmp_path / "wrapper"
+    wrapper_path.write_text(SIGNALING_WRAPPER.format(python=sys.executable, binary=EXECUTABLE))
+    wrapper_path.chmod(0o755)
+    (tmp_path / "signal").write_text(str(signal.SIGHUP.value))
+    with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        devnet.submit_record("LC-1", "x")
+    with ExitStack() as stack:
+        options = [f"--data-directory={devnet.get_data_directory(it)}" for it in range(4)]
+        processes = []
+        for option in options:
+            command = [str(released_executable), "run", option]
+            processes.append(stack.enter_context(subprocess.Popen(command)))
+            stack.callback(processes[-1].kill)
+        devnet.wait_until_voting(0)
+        devnet.pass_proposal("propose activate-protocol 5", [0, 1, 2])
+        for option in options:
+            devnet.run_command("kiravale", "upgrade", "stage", str(wrapper_path), option)
+
+        def has_left_release(process: subprocess.Popen[bytes]) -> bool:
+            command = Path(f"/proc/{process.pid}/cmdline").read_text()
+            return command.startswith(str(EXECUTABLE)) or process.poll() is not None
+
+        # The first validator to leave may be the only one that has learned the activating seal.
+        process = wait_until(lambda: next(filter(has_left_release, processes), None))
+        require_promise(process.returncode != -signal.SIGHUP, "SIGHUP has ended the validator")
+        assert process.returncode is None

@@ -27,3 +27,8 @@ A key without a member so costs a quorum and f + 1 more small calls per look-up,
 
 `test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence` in `clients/python/tests/test_evidence.py` fails without that fix. It replaces an expected failure of the
 same name, whose honest validators sent nothing, not even the proof, until the liar had a look-up by key. Such a denial cannot be evidence without framing honest validators.
+
+**No fix exists with `allow_stale`.** Such a read must end with the answers of any f + 1 validators, at any head. Let f honest validators lag behind the registration of the queried key. Each says that the key has
+no member, and signs that it has no record, which is true at its head. The liar sends the same messages with the same head. An honest validator with that lag would send exactly those bytes, so any rule that flags the
+liar flags it too. The liar can answer every later query truthfully. To wait for a further validator is the linearizable read, which `allow_stale` declines.
+The case of that test with both `has_lagging_validator` and `allow_stale` is the expected failure.

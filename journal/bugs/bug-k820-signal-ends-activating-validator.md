@@ -11,6 +11,8 @@ another thread takes just before `exec` exits with 0. The validator has stopped 
 
 **Limit.** The old binary makes the call, so the window remains when 0.4.0 executes 0.5.0. No code of 0.5.0 runs in that process before it.
 The signal then acts as a crash, and the next start executes the activated binary.
+No fix exists there: the kernel resets the handlers in `exec`, and only the caller can block the signals before the new binary's first instruction.
+`test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_binary` in `system_tests/test_released_bugs.py` is the expected failure.
 
 **Cost.** The node depends on `nix`, because `rustix` has no stable call for the signal mask.
 

@@ -12,6 +12,10 @@ the difference between ledger time and its clock.
 **Not chosen.** No grace period: for 10 s after each replacement, the records of 0.4.0's clients would wait until they expire. A new refusal cause: those clients would leave the
 validator for it, so the cause is `PREDECESSOR_MISSING`. `TCP_USER_TIMEOUT`: it ends only one trigger.
 
+**Before the activation.** The upgrade runs release 0.4.0 on every validator until the activating seal. That binary builds the block, and no sender can recall the copy, so no code of 0.5.0 can prevent it.
+Validators of 0.5.0 that were installed without an activation keep the rules of protocol 4, and so this one, until their members activate protocol 5.
+`test_a_copy_that_arrives_after_a_replacement_is_not_recorded_under_protocol_4` in `system_tests/test_released_bugs.py` is the expected failure.
+
 **Test.** `test_a_copy_that_arrives_after_a_replacement_is_not_recorded` in `system_tests/test_encryption_keys.py`, whose proxy holds the request. It fails without the fix.
 `from_protocol_5_no_record_is_encrypted_for_a_key_that_was_retired_before_the_grace_period` is seeded.
 

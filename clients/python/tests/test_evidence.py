@@ -208,9 +208,15 @@ def test_a_denial_only_under_another_key_becomes_evidence(tmp_path: Path) -> Non
         assert found_evidence
 
 
-@pytest.mark.parametrize("has_lagging_validator", [False, True])
+K132 = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K132")
+
+
+@pytest.mark.parametrize(
+    ("has_lagging_validator", "allow_stale"),
+    [(False, False), (True, False), (False, True), pytest.param(True, True, marks=K132)],
+)
 def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
-    tmp_path: Path, has_lagging_validator: bool
+    tmp_path: Path, has_lagging_validator: bool, allow_stale: bool
 ) -> None:
     record = Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"x")
     with Devnet(tmp_path) as devnet, Interceptor(devnet) as proxy:
@@ -246,10 +252,16 @@ def test_a_denial_by_a_validator_that_withholds_the_readers_member_is_evidence(
         proxy.reset_calls(is_reset)
         found_evidence: list[Evidence] = []
         config = ClientConfig(
-            home_member="member-0", response_timeout_s=TIMEOUT_S, on_evidence=found_evidence.append
+            home_member="member-0",
+            allow_stale=allow_stale,
+            response_timeout_s=TIMEOUT_S,
+            on_evidence=found_evidence.append,
         )
         with Client(Consortium.read_files(proxy.genesis_path), signer, config) as client:
             assert client.get_outcome(record.request_id, timeout_s=TIMEOUT_S)
             assert has_denial()
+            lookups = (it for it in proxy.list_calls("GetOutcome") if it.validator_index == 0)
+            if not found_evidence and not any(call.requests[0].member for call in lookups):
+                pytest.fail("the look-up names no member, so its denial is no evidence")
             wait_until(lambda: bool(found_evidence))
         assert {it.verify(devnet.read_consortium()) for it in found_evidence} == {"member-0"}

@@ -50,4 +50,17 @@ mod tests {
         assert!(record_wait(1, 20) && record_wait(0, 59) && !record_wait(0, 60));
         assert!(record_wait(1, 150) && record_wait(0, 299) && !record_wait(0, 300));
     }
+
+    #[test]
+    #[should_panic(expected = "K946")]
+    fn a_validator_that_delays_every_response_is_not_awaited() {
+        let waits = BudgetWaits::new(1, Duration::from_secs(30), Duration::MAX);
+        let is_awaited = (0..1000).all(|_| {
+            for index in 1..4 {
+                assert!(waits.record_wait(ValidatorIndex(index), Duration::from_millis(10)));
+            }
+            waits.record_wait(ValidatorIndex(0), Duration::from_secs(29))
+        });
+        assert!(!is_awaited, "K946: one validator extends a scan of 10 s to 8 hours");
+    }
 }
