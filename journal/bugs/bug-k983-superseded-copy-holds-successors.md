@@ -11,4 +11,5 @@ recorded it, and the resends behind a missing record reach only as far as their 
 
 **Test.** `a_superseded_copy_does_not_hold_back_the_successors_of_its_id` in `flow/tests/rules/superseded_copies.rs`, which fails without the fix.
 
-**Cost.** A sequence behind a missing record is uploaded again every 10 s, within the window of the resends. Unmeasured.
+**Cost.** A sequence of small records behind a missing one is uploaded again every 10 s, within the window of the resends. The first fix did so for documents too, and 200 of them took 9.2 MB/s instead of 0.95.
+A document is now sent once that way, and then waits for the look-up of its predecessor (`a_document_behind_a_deferred_one_is_overdue_only_if_it_was_never_sent`).

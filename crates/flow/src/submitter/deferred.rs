@@ -18,7 +18,8 @@ const MAX_DOUBLING_COUNT: u16 = 3;
 /// A request without a root is resent this much later. Copies of one id can differ in `after`, and so
 /// form a cycle.
 const MAX_TICK_COUNT: i8 = 1 << MAX_DOUBLING_COUNT;
-/// The ticks after which a request is resent although its predecessor is deferred.
+/// The ticks after which a request is resent although its predecessor is deferred. A large one is so sent only
+/// once, because the driver looks its predecessor up.
 const OVERDUE_TICK_COUNT: u8 = 64;
 /// The most resends by time that test one predecessor at once.
 const MAX_PROBE_COUNT: usize = 8;
@@ -196,7 +197,9 @@ impl DeferredRequests {
             deferred.remaining_tick_count = deferred.remaining_tick_count.saturating_sub(1);
             deferred.age_tick_count = deferred.age_tick_count.saturating_add(1);
             if contains_id(&self.by_id, deferred.predecessor) {
-                if deferred.age_tick_count >= OVERDUE_TICK_COUNT {
+                if deferred.age_tick_count >= OVERDUE_TICK_COUNT
+                    && (deferred.size_class == 0 || deferred.attempt == 0)
+                {
                     overdue_sequences.push(sequence);
                 }
                 has_overdue_successor |= deferred.remaining_tick_count <= -MAX_TICK_COUNT;
@@ -276,4 +279,43 @@ fn get_size_class(request: &impl PendingRequest) -> usize {
 
 fn contains_id(by_id: &BTreeSet<(RequestId, u64)>, id: Option<RequestId>) -> bool {
     id.is_some_and(|id| by_id.range((id, 0)..=(id, u64::MAX)).next().is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use kiravale_types::Timestamp;
+
+    use super::*;
+
+    /// It follows the document with the preceding index.
+    struct Document(u8);
+
+    impl PendingRequest for Document {
+        fn get_byte_count(&self) -> u64 {
+            MIN_LARGE_BYTES
+        }
+
+        fn get_request_id(&self) -> RequestId {
+            RequestId([self.0; 16])
+        }
+
+        fn get_predecessor(&self) -> Option<RequestId> {
+            Some(RequestId([self.0 - 1; 16]))
+        }
+
+        fn get_expires_at(&self) -> Timestamp {
+            Timestamp(u64::MAX)
+        }
+    }
+
+    #[test]
+    fn a_document_behind_a_deferred_one_is_overdue_only_if_it_was_never_sent() {
+        let mut deferred = DeferredRequests::default();
+        for (index, attempt) in [(1, 1), (2, 1), (3, 0)] {
+            deferred.insert_request(index.into(), &Document(index), attempt);
+        }
+        (0..OVERDUE_TICK_COUNT).for_each(|_| deferred.count_tick());
+        let due_requests = Vec::from_iter(std::iter::from_fn(|| deferred.take_due_request()));
+        assert_eq!(due_requests, [(1, false), (3, true)]);
+    }
 }

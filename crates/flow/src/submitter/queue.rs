@@ -316,7 +316,14 @@ impl<T: PendingRequest> PendingQueue<T> {
     pub fn requeue_validator(&mut self, validator: ValidatorIndex) {
         let held = self.iter_held().filter(|(_, holder)| holder.validator == validator);
         for sequence in held.map(|(sequence, _)| sequence).collect::<Vec<_>>() {
-            let is_large = self.requests[&sequence].request.get_byte_count() >= MIN_LOOKUP_BYTES;
+            let pending = self.requests.get_mut(&sequence).expect("the request is pending");
+            let is_large = pending.request.get_byte_count() >= MIN_LOOKUP_BYTES;
+            // It stays within the window of the resends. A small one is resent at once, because its refusal
+            // may have been false.
+            if is_large && pending.state == State::Deferred {
+                pending.holder = None;
+                continue;
+            }
             self.release_request(sequence, if is_large { State::Unqueried } else { State::Unsent });
         }
     }

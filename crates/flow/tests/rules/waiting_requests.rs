@@ -55,6 +55,8 @@ struct Scenario {
     is_quota_exhausted: bool,
     /// Whether the home validator drops all requests.
     is_home_censoring: bool,
+    /// If above 0, the stream of the home validator fails then.
+    failover_at_ms: u64,
     /// If above 0, the home validator never has a quorum, and the others are down until then.
     outage_end_ms: u64,
     /// For this long before that, the others are starting.
@@ -102,6 +104,10 @@ impl Scenario {
             let is_down = |validator| {
                 validator != HOME && now_ms + self.start_duration_ms < self.outage_end_ms
             };
+            if now_ms > 0 && now_ms == self.failover_at_ms {
+                uploads.clear();
+                submitter.handle_failure(HOME, now);
+            }
             if now_ms == self.submitted_at_ms {
                 let predecessor = self.has_recorded_predecessor.then_some(RECORDED_ID);
                 let index = self.waiting_count;
@@ -138,6 +144,11 @@ impl Scenario {
                         let request = *submitter.get_request(tag).unwrap();
                         let reply_at_ms = link_free_at_ms + REPLY_DELAY_MS;
                         uploads.push_back((reply_at_ms, validator, tag, request));
+                    }
+                    Action::Send(validator, ClientMessage::Lookup { tag })
+                        if self.failover_at_ms > 0 =>
+                    {
+                        submitter.handle_reply(validator, tag, Reply::Rejected, now);
                     }
                     Action::OpenStream(validator) | Action::Send(validator, _) => {
                         let credit = Credit {
@@ -208,6 +219,20 @@ fn requests_that_exceed_their_quota_do_not_starve_the_retry_of_a_recorded_one() 
     };
     let latency_ms = scenario.measure_latency_ms();
     assert!(latency_ms < 1000, "K986: {latency_ms} ms");
+}
+
+#[test]
+fn a_failover_does_not_upload_the_waiting_documents_ahead_of_an_independent_request() {
+    let scenario = Scenario {
+        waiting_count: 100,
+        has_documents: true,
+        failover_at_ms: 20_000,
+        submitted_at_ms: 20_100,
+        upload_ms: 10,
+        ..Scenario::default()
+    };
+    let latency_ms = scenario.measure_latency_ms();
+    assert!(latency_ms < 300, "K1003: {latency_ms} ms");
 }
 
 #[test]
