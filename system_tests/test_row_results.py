@@ -4,6 +4,7 @@ import hashlib
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from uuid import UUID, uuid4
@@ -367,3 +368,23 @@ def test_updates_chained_by_after_across_trades_share_blocks(devnet: Devnet) -> 
     heights = {it["position"]: it["height"] for it in entries}
     block_count = len({heights[it] for it in positions})
     assert block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks"
+
+
+@pytest.mark.parametrize("is_same_trade", [False, True])
+def test_an_update_fails_behind_a_conflict_that_arises_during_the_run(
+    devnet: Devnet, is_same_trade: bool
+) -> None:
+    """K1006. The look-up precedes the first record, and `gate` holds back the last rows."""
+    name = f"late-{is_same_trade}"
+    first, gate, invoice = build_row(f"{name}-first"), build_row(f"{name}-gate"), build_row(name)
+    rows = [first, build_row(gate["trade_id"], after=gate["request_id"])]
+    rows += [build_row(gate["trade_id"], "x" * 100_000) for _ in range(10)]
+    trade_id = name if is_same_trade else f"{name}-payment"
+    rows += [invoice, build_row(trade_id, stream=name, after=invoice["request_id"])]
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(submit_rows, devnet, rows, f"--timeout-s={TIMEOUT_S}")
+        wait_until(lambda: first["request_id"] in read_positions(devnet))
+        for row in [invoice | {"payload": "other"}, gate]:
+            submit_rows(devnet, [row])[0].check_returncode()
+        process, results = run.result()
+    assert "conflict_position" in results[-2] and results[-1]["position"] is None, process.stderr

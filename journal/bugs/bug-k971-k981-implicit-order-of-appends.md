@@ -12,7 +12,7 @@ cycles through retries, and a timeout. Each round of fixes added cases.
 
 1. A record follows another only through `after`, one batch or file, or an ordered client. It waits for no other call, and a retry follows only what it states itself.
 2. An update needs the content that its client was given for each predecessor. For `after`, that is the last earlier call with that id, with or without streams.
-3. An append that states nothing is refused while its client has a pending update of that stream with an expected version, or the last one has failed. So a pipeline that follows the manual of 0.4.0 never
+3. An append that states nothing about its stream is refused while its client has a pending update of that stream with an expected version, or the last one has failed. So a pipeline that follows the manual of 0.4.0 never
    loses its link silently. Timing can turn an acceptance into a refusal, and cannot change what a record builds on.
 4. An earlier update of a batch is no predecessor of one that it waits for through `after`.
 5. A call that waits holds only a permit of the waiting share, and never keeps a later record of its batch from starting.
@@ -22,7 +22,7 @@ cycles through retries, and a timeout. Each round of fixes added cases.
 | Id | Change |
 |---|---|
 | K964 | No timeout is left |
-| K966 | A Python batch starts 64 records at a time. If it has an `after` and the first of those has not started for 1 s, it starts all. The limit of 64 concurrent signatures has moved into `SubmissionBatch` |
+| K966 | A Python batch starts 64 records at a time. If it has an `after` and the first of those has not started for 1 s, it starts more ([K998](bug-k998-stalled-batch-starts-all-records.md)). The limit of 64 concurrent signatures has moved into `SubmissionBatch` |
 | K971 | The client lists calls without streams too. No block rule can help: `after` is an id, and only the client knows which content its caller meant. A record without streams still follows any record with that id, as 0.4.0 documents |
 
 `find_competitor` scanned all earlier calls of a stream, so a batch in reverse order took quadratic time. It is now two range queries.
@@ -38,3 +38,18 @@ cycles through retries, and a timeout. Each round of fixes added cases.
 
 **Cost.** Concurrent appends in separate calls have no order; 0.4.0 linked them, although its manual promised a link only to "a pending update of an earlier version". After a failed update with an expected version, an append needs a statement.
 An update whose `after` is a pending record without streams is sent one commit later. A program that accepts a conflict must omit it from the next update's `after`.
+
+**A pipeline across two gateways** committed 1.5 updates a second, which was a stall. Each gateway must see the record in `after` before it sends an update, and polled for it with a delay that had grown to 1 s. Now the end of one wait
+resets the delay of the stream's next version (`version_waiters.rs`, with a unit test). Such a pipeline still takes a commit and a look-up for each update.
+
+The table has records per second against four local validators, with 400 bytes each from the Python SDK. The runs alternate on four cores that a compiler shared. The earlier programs are release builds and these are
+debug builds, so the figures bound the cost and do not isolate it.
+
+| Program | Before | After |
+|---|---|---|
+| One `submit_many` of 20,000 updates of one stream | 4,578; 7,759; 3,109 | 5,603; 5,246; 4,283 |
+| 20,000 separate updates with `after` | 2,650; 3,752; 2,184 | 3,022; 4,891; 2,777 |
+| One `submit_many` of 20,000 records without streams | 11,654; 18,438; 10,718 | 9,017; 15,904; 8,916 |
+| 60 updates through two gateways in turn | 1.8; 1.4; 1.8 | 21.7; 39.0; 28.4 |
+
+**Scripts.** Three reproductions of these bugs require the deleted order. Those of K964 and K980 now get the refusal of rule 3, and that of K982 the order of rule 1.

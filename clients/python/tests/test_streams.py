@@ -21,6 +21,7 @@ from kiravale import (
     FormatError,
     PredecessorFailedError,
     Record,
+    Signer,
     StreamRejectedError,
     StreamUpdate,
     VerificationError,
@@ -363,3 +364,54 @@ def test_an_append_does_not_pass_an_unsent_retry_with_changed_content(devnet: De
             )
         with pytest.raises(FormatError, match="version_observed"):
             client.submit(build_record(StreamUpdate("changed retry")))
+
+
+@pytest.mark.parametrize("method", ["submit", "start_submission", "submit_many"])
+def test_after_covers_the_content_of_a_call_whose_coroutine_has_not_run(
+    devnet: Devnet, method: str
+) -> None:
+    """K997."""
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            call = getattr(client, method)([changed] if method == "submit_many" else changed)
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(update)
+            with pytest.raises(ConflictError):
+                await (await call)
+
+    source = build_record()
+    changed = replace(source, payload=b"changed")
+    update = replace(build_record(StreamUpdate(f"lazy {method}", 0)), after=source.request_id)
+    asyncio.run(submit_records())
+
+
+def test_a_stalled_batch_with_an_after_does_not_queue_all_its_records(devnet: Devnet) -> None:
+    """K998. About 64 of them precede the independent record."""
+
+    async def sign_message(message: bytes) -> bytes:
+        if b"LC-streams" in message:
+            await is_resumed.wait()
+        return await signer.sign_message(message)
+
+    async def submit_records() -> None:
+        slow_signer, config = (
+            Signer(signer.public_key, sign_message),
+            ClientConfig(max_pending_requests=8),
+        )
+        async with AsyncClient(devnet.read_consortium(), slow_signer, config) as client:
+            await client.submit(source)
+            batch = asyncio.ensure_future(client.submit_many(records))
+            await asyncio.sleep(2)
+            independent = client.submit(build_record(StreamUpdate("independent")))
+            await asyncio.sleep(0.5)
+            is_resumed.set()
+            position = (await independent).entry.position
+            assert sum(it.entry.position < position for it in await batch) < 300
+
+    signer, is_resumed = devnet.read_signer(), asyncio.Event()
+    source = replace(build_record(), trade_id="source")
+    records = [replace(build_record(), after=source.request_id)]
+    records += [build_record() for _ in range(400)]
+    asyncio.run(submit_records())

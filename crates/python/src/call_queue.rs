@@ -27,7 +27,7 @@ enum Slot {
 
 /// The records of one call whose submissions have not started.
 pub struct QueuedRecords {
-    batch: SubmissionBatch,
+    pub batch: SubmissionBatch,
     /// Those of an unordered client.
     calls: vec::IntoIter<BatchCall>,
     /// Those of an ordered client.

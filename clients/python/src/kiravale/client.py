@@ -1,6 +1,7 @@
 """The asynchronous client."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from datetime import datetime
@@ -8,6 +9,7 @@ from typing import Any, Self, TypeVar
 from uuid import UUID
 from weakref import WeakValueDictionary
 
+from kiravale._arguments import check_iterable
 from kiravale._callbacks import CallbackRunner
 from kiravale._dispatcher import Dispatcher
 from kiravale._native import EventRoute
@@ -44,6 +46,8 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
+        #: Starts the last call of each id without streams. Only its coroutine keeps an entry.
+        self._lazy_calls = WeakValueDictionary[UUID, Callable[[], object]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -63,14 +67,14 @@ class AsyncClient:
         request: submit the same record again to learn its outcome.
         """
         return self._schedule_submission(
-            lambda: self._start_operation(self._session.submit(record)), [record]
+            lambda _: self._start_operation(self._session.submit(record)), [record]
         )
 
     def start_submission(
         self, record: Record
     ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        return self._schedule_submission(lambda: self._queue_record(record), [record])
+        return self._schedule_submission(lambda _: self._queue_record(record), [record])
 
     def submit_many(
         self, records: Iterable[Record]
@@ -81,7 +85,7 @@ class AsyncClient:
         first failure. Submitting the same records again is safe.
         """
         return self._schedule_submission(
-            lambda: self._start_operation(self._session.submit_many(records)),
+            lambda it: self._start_operation(self._session.submit_many(it)),
             records,
         )
 
@@ -186,12 +190,20 @@ class AsyncClient:
         return await self._run_operation(self._session.submit_evidence(evidence))
 
     def _schedule_submission(
-        self, start_call: Callable[[], Callable[[], Awaitable[T]]], records: Iterable[Record]
+        self,
+        start_call: Callable[[Iterable[Record]], Callable[[], Awaitable[T]]],
+        records: Iterable[Record],
     ) -> Coroutine[Any, Any, T]:
-        """`start_call` returns a function that waits for the result."""
+        """`start_call` takes `records`, and returns a function that waits for the result."""
+        wait_for_result: Callable[[], Awaitable[T]] | None = None
+
+        def start_once() -> Callable[[], Awaitable[T]]:
+            nonlocal wait_for_result
+            wait_for_result = wait_for_result or start_call(records)
+            return wait_for_result
 
         async def run_call() -> T:
-            return await (wait_for_result or start_call())()
+            return await start_once()()
 
         async def raise_error(error: Exception) -> T:
             raise error
@@ -199,15 +211,30 @@ class AsyncClient:
         try:
             # Event loops start coroutines in any order, so an ordered call starts before its own.
             # So does one that may update a stream, which the `after` of a later call can name.
-            is_eager = (
-                self._session.is_ordered
-                or not isinstance(records, Collection)
-                or any(isinstance(it, Record) and it.streams for it in records)
-            )
-            wait_for_result = start_call() if is_eager else None
+            is_eager = self._session.is_ordered or not isinstance(records, Collection)
+            if not isinstance(records, Collection):
+                records = check_iterable("records", records)
+            valid_records = [it for it in records if isinstance(it, Record)]
+            if is_eager or any(it.streams for it in valid_records):
+                self._start_named_calls(valid_records)
+                start_once()
+            else:
+                for record in valid_records:
+                    if isinstance(record.request_id, UUID):
+                        self._lazy_calls[record.request_id] = start_once
         except Exception as error:
             return raise_error(error)
         return run_call()
+
+    def _start_named_calls(self, records: list[Record]) -> None:
+        """An update needs the content of the earlier call in its `after`, so that starts first."""
+        for record in records:
+            if record.streams and isinstance(record.after, UUID):
+                start_call = self._lazy_calls.pop(record.after, None)
+                # The coroutine of that call raises the same error.
+                with contextlib.suppress(Exception):
+                    if start_call:
+                        start_call()
 
     def _queue_record(
         self, record: Record

@@ -66,6 +66,16 @@ impl SubmissionBatch {
         BatchCall { client: self.client.clone(), signing_permits, state }
     }
 
+    /// Returns whether the client has room for a record without a predecessor.
+    pub fn has_capacity(&self) -> bool {
+        self.client.0.capacity.has_free_permit()
+    }
+
+    /// Returns whether the submission of a record with a missing predecessor would not start now.
+    pub fn is_waiting_share_full(&self) -> bool {
+        self.client.0.capacity.is_waiting_share_full()
+    }
+
     /// Makes `record` the next one of the batch, as if its call had been cancelled before it was signed. No
     /// later record then passes one that the caller has given up.
     pub fn fail_record(&self, record: Record) {

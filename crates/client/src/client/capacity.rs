@@ -35,6 +35,14 @@ impl Capacity {
         }
     }
 
+    pub fn has_free_permit(&self) -> bool {
+        self.permits.available_permits() > 0
+    }
+
+    pub fn is_waiting_share_full(&self) -> bool {
+        self.waiting_permits.available_permits() == 0
+    }
+
     /// Permits are granted in the order of the first polls.
     pub fn acquire_permit(&self) -> impl Future<Output = Arc<CallPermit>> + use<> {
         let permits = self.permits.clone();

@@ -5,7 +5,7 @@
 //! 2. A predecessor needs the content of its call: for `after`, the client's last earlier call with that id.
 //! 3. Without `version_observed` or such an update in its batch, the record in `after` has made each expected
 //!    version above 0. The validators check that the stream still has it, so no other record lies between.
-//! 4. An append that states nothing can be refused: see `conditional_updates`.
+//! 4. An append that states nothing about its stream can be refused: see `conditional_updates`.
 //!
 //! Only an `after` can name a later call. An earlier update of the batch is no predecessor if it waits for
 //! this one through an `after`.
@@ -43,8 +43,8 @@ pub(crate) struct Admission {
     /// One for each of its streams.
     pub(super) batch_predecessors: Vec<BatchPredecessors>,
     pub(super) named_call: Option<NamedCall>,
-    /// The index of a stream on which rule 4 refuses it.
-    pub(super) refused_stream: Option<usize>,
+    /// The streams on which rule 4 refuses it, unless the record in `after` updates them.
+    pub(super) refused_streams: Vec<String>,
     /// Whether an earlier call with its id was pending at its start.
     pub is_retry: bool,
     /// Whether it may get [`Refusal::Expected`].
@@ -92,7 +92,7 @@ impl Admission {
             number: None,
             batch_number: 0,
             named_call: None,
-            refused_stream: None,
+            refused_streams: Vec::new(),
             needs_lookup: false,
             start_time: Instant::now(),
             source_versions: None,
@@ -123,9 +123,9 @@ impl Admission {
             },
             false => self.find_route(false).await.is_ok_and(|route| route.awaits_after),
         };
-        // The request is not signed yet, so it would wait at the validators for another lifetime.
-        if awaits_after && let Err(Refusal::Failed(Error::Expired)) = self.await_source().await {
-            pending().await
+        // The request is not signed yet, so its lifetime has not begun.
+        while awaits_after && let Err(Refusal::Failed(Error::Expired)) = self.await_source().await {
+            self.start_time = Instant::now();
         }
     }
 
@@ -183,12 +183,17 @@ impl Admission {
                 };
             }
         }
-        if let Some(index) = self.refused_stream {
-            return match route.link {
-                // If it is recorded, the result of the linked call shows on which content.
-                Some(_) => Box::pin(self.find_route(false)).await,
-                None => Err(Refusal::UnstatedAppend(record.streams[index].name.clone())),
-            };
+        for name in self.refused_streams.clone() {
+            if record.after.is_some() && source_versions.is_none() {
+                source_versions = Some(self.await_source().await?);
+            }
+            if source_versions.as_ref().is_none_or(|it| it.get_version(&name).is_none()) {
+                return match route.link {
+                    // If it is recorded, the result of the linked call shows on which content.
+                    Some(_) => Box::pin(self.find_route(false)).await,
+                    None => Err(Refusal::UnstatedAppend(name)),
+                };
+            }
         }
         route.awaits_after = record.after.is_some() && source_versions.is_none();
         Ok(route)

@@ -1,4 +1,4 @@
-//! The streams on which a client refuses an append that states nothing.
+//! The streams on which a client refuses an append that states nothing about them.
 //!
 //! Such an append may continue a pipeline of updates with expected versions. Sent without a link, it could
 //! overtake them, or apply to a rival's version. It is therefore refused while one of them is pending, or the

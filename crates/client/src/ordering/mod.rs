@@ -22,6 +22,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kiravale_types::stream::StreamUpdate;
 use kiravale_types::{CommitCertificate, Envelope, Position, Request, RequestId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -30,6 +31,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::admission::{Admission, Refusal, Route};
 pub(crate) use self::batch_order::BatchOrder;
+use self::batch_order::BatchPredecessors;
 pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
 use self::ordered_streams::OrderedStreams;
@@ -211,14 +213,15 @@ impl Chains {
             *last_number += 1;
             admission.number = Some(*last_number);
             admission.named_call = record.after.and_then(|it| updates.find_call(it, *last_number));
-            if record.after.is_none() && !record.version_observed {
-                let mut streams = record.streams.iter().zip(&admission.batch_predecessors);
-                admission.refused_stream = streams.position(|(update, predecessors)| {
-                    update.expected_version.is_none()
-                        && predecessors.base.is_none()
-                        && updates.conditional_updates.refuses_append(&update.name)
-                });
-            }
+            let streams = record.streams.iter().zip(&admission.batch_predecessors);
+            let is_refused = |(update, predecessors): &(&StreamUpdate, &BatchPredecessors)| {
+                update.expected_version.is_none()
+                    && !record.version_observed
+                    && predecessors.base.is_none()
+                    && updates.conditional_updates.refuses_append(&update.name)
+            };
+            admission.refused_streams =
+                streams.filter(is_refused).map(|it| it.0.name.clone()).collect();
             admission.batch_number = *batch.number.get_or_insert(*last_number);
             updates.insert_call(*last_number, record.clone(), Some(admission.batch_number), self)
         };

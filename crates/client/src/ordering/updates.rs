@@ -212,7 +212,10 @@ impl UpdateIndex {
     }
 
     fn store_result(&mut self, call: &UpdateCall, result: &UpdateResult) {
-        if self.failures.get_value(&call.request_id).is_some_and(|it| it.0 > call.number) {
+        // Only the result of a later valid call removes the id of a pending one.
+        if !self.pending_calls.contains_key(&call.request_id)
+            || self.failures.get_value(&call.request_id).is_some_and(|it| it.0 > call.number)
+        {
             return;
         }
         match result {

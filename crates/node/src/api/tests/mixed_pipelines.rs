@@ -110,13 +110,16 @@ impl Pipeline {
                     let source = record.after.and_then(find_record).map(|it| it.position);
                     source.is_some() && get_previous_position(entry) == source
                 }
-                (_, None) => match record.after {
-                    Some(id) => find_record(id).is_some_and(|it| it.position < entry.position),
-                    // An append that states nothing passes no update with an expected version.
-                    None => (self.records[..index].iter())
-                        .rfind(|it| it.streams[0].expected_version.is_some())
-                        .is_none_or(is_earlier),
-                },
+                // An append passes only appends, whatever its `after` is.
+                (_, None) => {
+                    let is_after_earlier =
+                        |id| find_record(id).is_some_and(|it| it.position < entry.position);
+                    let mut earlier_records = self.records[..index].iter();
+                    record.after.is_none_or(is_after_earlier)
+                        && earlier_records
+                            .rfind(|it| it.streams[0].expected_version.is_some())
+                            .is_none_or(is_earlier)
+                }
             };
             if !is_stated {
                 return Err(format!("update {index} is recorded without its predecessor"));

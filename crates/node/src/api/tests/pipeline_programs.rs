@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
-use super::cluster::{Cluster, build_config, wait_for, wait_until};
+use super::cluster::{Cluster, TEST_TIMEOUT, build_config, wait_for, wait_until};
 
 const PIPELINE_COUNT: usize = 24;
 const MAX_PIPELINE_LENGTH: usize = 6;
@@ -51,6 +51,8 @@ struct Run {
 struct Call {
     record: Record,
     entry_count_at_start: u64,
+    /// The `after` of each earlier call with its id that had no outcome at its start.
+    pending_afters: Vec<RequestId>,
     /// `None` if the call was cancelled.
     outcome: Option<Arc<OnceLock<Result<CommitCertificate, Error>>>>,
 }
@@ -202,6 +204,11 @@ impl Program {
                 }
             });
             let entry_count_at_start = self.cluster.get_entry_count();
+            let pending_calls = pipeline.runs.iter().flat_map(|it| &it.calls).filter(|it| {
+                it.record.request_id == records[index].request_id
+                    && it.outcome.as_ref().is_none_or(|it| it.get().is_none())
+            });
+            let pending_afters = pending_calls.filter_map(|it| it.record.after).collect();
             let outcome = Arc::new(OnceLock::new());
             let is_cancelled = pipeline.has_faults && generator.random_ratio(1, 8);
             if let Some(result) = call.as_mut().now_or_never() {
@@ -211,7 +218,7 @@ impl Program {
                 tokio::spawn(call.map(move |result| _ = outcome.set(result)));
             }
             let (record, outcome) = (records[index].clone(), (!is_cancelled).then_some(outcome));
-            calls.push((index, Call { record, entry_count_at_start, outcome }));
+            calls.push((index, Call { record, entry_count_at_start, pending_afters, outcome }));
             // Outcomes so arrive before, between and after the calls that depend on them.
             if generator.random_ratio(1, 3) {
                 sleep(Duration::from_millis(generator.random_range(0..60))).await;
@@ -222,7 +229,8 @@ impl Program {
     }
 
     /// Returns the ledger once each call has an outcome, or its request waits for a missing predecessor.
-    async fn await_outcomes(&self, runs: &[&Run]) -> Vec<Entry> {
+    async fn await_outcomes(&self, seed: u64, runs: &[&Run]) -> Vec<Entry> {
+        let started_at = Instant::now();
         loop {
             let is_pending = |it: &Call| it.outcome.as_ref().is_some_and(|it| it.get().is_none());
             let pending_calls = runs.iter().flat_map(|run| {
@@ -236,8 +244,15 @@ impl Program {
                 let record = &run.calls[index].record;
                 is_missing(record.request_id) && record.after.is_some_and(is_missing)
             };
-            if pending_calls.iter().all(is_waiting) {
+            let Some((run, index)) = pending_calls.iter().find(|it| !is_waiting(it)) else {
                 return entries;
+            };
+            // The timeout of the test itself names no call.
+            if started_at.elapsed() > TEST_TIMEOUT / 2 {
+                eprintln!(
+                    "seed {seed}, {:?}: {:?} is pending",
+                    run.style, run.calls[*index].record
+                );
             }
             sleep(Duration::from_millis(50)).await;
         }
@@ -300,7 +315,8 @@ impl Pipeline {
         let all_calls = Vec::from_iter(self.runs.iter().flat_map(|it| &it.calls));
         let has_cancelled_call = all_calls.iter().any(|it| it.outcome.is_none());
         for Run { style, calls } in &self.runs {
-            for (index, Call { record, entry_count_at_start, outcome }) in calls.iter().enumerate()
+            for (index, Call { record, entry_count_at_start, pending_afters, outcome }) in
+                calls.iter().enumerate()
             {
                 let Some(outcome) = outcome.as_ref().and_then(|it| it.get()) else { continue };
                 let entry = find_entry(entries, record.request_id);
@@ -341,11 +357,14 @@ impl Pipeline {
                     Err(Error::PredecessorFailed) => {
                         entry.is_none_or(|it| !is_last && it.position.0 >= *entry_count_at_start)
                     }
-                    Err(Error::EarlierCallPending) => all_calls.iter().any(|it| {
-                        !std::ptr::eq(&it.record, record)
-                            && it.record.request_id == record.request_id
-                            && it.record.after.is_some()
-                    }),
+                    Err(Error::EarlierCallPending) => {
+                        let was_missing = |id| {
+                            find_entry(entries, id)
+                                .is_none_or(|it| it.position.0 >= *entry_count_at_start)
+                        };
+                        was_missing(record.request_id)
+                            && pending_afters.iter().copied().any(was_missing)
+                    }
                     Err(Error::Signer(_)) => self.has_faults && !(is_last && entry.is_some()),
                     // It was linked to a cancelled call whose client is dropped, so its request may still commit.
                     Err(Error::Closed) => may_follow_cancelled_call,
@@ -381,7 +400,7 @@ async fn check_program(seed: u64) {
                 .unwrap_or_else(|it| panic!("seed {seed}, {}: {it}", pipeline.name));
         }
     };
-    check_all(Pipeline::check_stream, &wait_for(program.await_outcomes(&runs)).await);
+    check_all(Pipeline::check_stream, &wait_for(program.await_outcomes(seed, &runs)).await);
 
     // Once every predecessor has an entry, no call may wait, and a refused request must still not commit.
     let predecessors = pipelines.iter().flat_map(|it| &it.runs);
@@ -394,7 +413,7 @@ async fn check_program(seed: u64) {
         HashMap::<_, _>::from_iter(predecessors.map(|it| (it.record.request_id, build_filler(it))));
     let client = program.cluster.create_client(0);
     wait_for(join_all(fillers.into_values().map(|it| client.submit(it)))).await;
-    check_all(Pipeline::check_outcomes, &wait_for(program.await_outcomes(&runs)).await);
+    check_all(Pipeline::check_outcomes, &wait_for(program.await_outcomes(seed, &runs)).await);
 
     // The client keeps only its failed ids, whose number has a limit. No task outlives a client.
     let Program { cluster: _cluster, signer, shared_client, .. } = program;

@@ -706,7 +706,7 @@ async fn a_refused_retry_is_undecided_while_its_first_call_waits_and_keeps_no_ca
     let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
     let (document, rejected) = (build_record(&[]), build_record(&[("title", 0)]));
     assert_outcomes(&submit_all(&client, from_ref(&rejected)).await, "StreamRejected");
-    let (appends, mut first_calls) = ([(); 3].map(|()| build_append("title")), Vec::new());
+    let (appends, mut first_calls) = ([(); 3].map(|()| build_append("log")), Vec::new());
     for append in appends.clone() {
         let append = append.with_after(document.request_id);
         first_calls.push(client.start_submission(append).await.unwrap());
@@ -776,6 +776,46 @@ async fn records_that_wait_for_longer_than_their_lifetime_leave_capacity_for_the
     for _ in 0..3 {
         submissions.push(batch.start_submission(build_append("title")).await.unwrap());
     }
-    let call = client.start_submission(build_record(&[]).with_after(missing_id));
-    assert!(tokio::time::timeout(4 * request_lifetime, call).await.is_err(), "it has a permit");
+    let mut call = Box::pin(client.start_submission(build_record(&[]).with_after(missing_id)));
+    assert!(
+        tokio::time::timeout(4 * request_lifetime, &mut call).await.is_err(),
+        "it has a permit"
+    );
+    // K999.
+    let predecessor = build_record(&[]).with_request_id(missing_id);
+    wait_for(cluster.create_client(0).submit(predecessor)).await.unwrap();
+    drop(wait_for(call).await.unwrap());
+}
+
+/// K996.
+#[tokio::test]
+async fn an_after_admits_an_append_behind_a_failure_only_if_it_updates_that_stream() {
+    let cluster = Cluster::start().await;
+    create_rival_stream(&cluster, "title").await;
+    let (client, sources) = (
+        cluster.create_client(0),
+        [build_record(&[]), build_append("other"), build_append("title")],
+    );
+    assert_outcomes(&submit_all(&cluster.create_client(0), &sources).await, "Ok Ok Ok");
+    let mut records = vec![build_record(&[("title", 0)])];
+    records.extend(sources.map(|it| build_append("title").with_after(it.request_id)));
+    let outcomes = submit_all(&client, &records).await;
+    assert_outcomes(&outcomes, "StreamRejected VersionSource VersionSource Ok");
+}
+
+/// K1002.
+#[tokio::test]
+async fn the_late_conflict_of_a_superseded_call_fails_no_update() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(0);
+    for (index, record) in [build_record(&[]), build_append("draft")].into_iter().enumerate() {
+        let draft = client.start_batch().add_record(change_payload(&record));
+        wait_for(client.submit(record.clone())).await.unwrap();
+        assert_outcomes(
+            &[wait_for(async { draft.start_submission().await?.await }).await],
+            "Conflict",
+        );
+        let update = build_record(&[(&format!("title-{index}"), 0)]).with_after(record.request_id);
+        assert_outcomes(&submit_all(&client, &[update]).await, "Ok");
+    }
 }

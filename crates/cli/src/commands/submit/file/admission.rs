@@ -53,9 +53,8 @@ pub struct AdmittedRow<T> {
 }
 
 enum Predecessor {
-    /// It is held, or may fail.
+    /// It has no result yet.
     Undecided(UndecidedRow),
-    /// Its id has a record, or will have one unless the run fails.
     Recorded,
     /// It has no streams, and its id has a record with other content. Only an update fails behind it.
     PlainConflict,
@@ -67,6 +66,8 @@ struct UndecidedRow {
     state: RowState,
     is_update: bool,
     is_held: bool,
+    /// Whether its id has a record of any content, or will have one unless the run fails.
+    gets_record: bool,
     /// For each linked row, whether it is an update, and the sender of its [`PendingRow::recorded_link`].
     successors: Vec<(bool, oneshot::Sender<RequestId>)>,
 }
@@ -75,18 +76,13 @@ impl Predecessor {
     /// Returns whether a row may follow this one, unless that depends on a pending result.
     fn admits_successor(&self, is_update: bool) -> Option<bool> {
         match self {
-            Self::Undecided(row) => (row.has_plain_record() && !is_update).then_some(true),
+            Self::Undecided(row) => {
+                (row.gets_record && !row.is_update && !is_update).then_some(true)
+            }
             Self::Recorded => Some(true),
             Self::PlainConflict => Some(!is_update),
             Self::Unrecorded => Some(false),
         }
-    }
-}
-
-impl UndecidedRow {
-    /// Such a row is no part of its trade's order.
-    fn has_plain_record(&self) -> bool {
-        self.state == RowState::Recorded && !self.is_update
     }
 }
 
@@ -126,12 +122,14 @@ impl<'a, T> Admission<'a, T> {
         let mut is_held = self.held_trades.contains(trade_id)
             || streams.iter().any(|it| self.held_streams.contains(&it.name));
         let mut named_row = None;
-        // The client links the rows of one trade.
+        // The client links the rows of one trade, but lets them pass the conflict of one without streams.
         if let (Some(Predecessor::Undecided(row)), None) = (predecessor, is_admitted)
-            && (row.trade_id != *trade_id || row.has_plain_record())
+            && (row.trade_id != *trade_id || is_update && !row.is_update)
         {
-            is_held |=
-                row.is_held || row.state != RowState::Absent || self.link_count == MAX_LINK_COUNT;
+            is_held |= row.is_held
+                || row.trade_id == *trade_id
+                || row.state != RowState::Absent
+                || self.link_count == MAX_LINK_COUNT;
             if !is_held {
                 let (sender, recorded_link) = oneshot::channel();
                 row.successors.push((is_update, sender));
@@ -145,16 +143,10 @@ impl<'a, T> Admission<'a, T> {
             || self.fallible_counts.contains_key(trade_id)
             || (after.is_some() && is_admitted != Some(true));
         if self.predecessor_ids.contains(request_id) {
-            // A recorded id may have other content.
-            let predecessor = match state == RowState::Recorded || is_held || may_fail {
-                true => {
-                    let (trade_id, successors) = (trade_id.clone(), Vec::new());
-                    let row = UndecidedRow { trade_id, state, is_update, is_held, successors };
-                    Predecessor::Undecided(row)
-                }
-                false => Predecessor::Recorded,
-            };
-            self.predecessors.insert(*request_id, predecessor);
+            let gets_record = state == RowState::Recorded || !(is_held || may_fail);
+            let (trade_id, successors) = (trade_id.clone(), Vec::new());
+            let row = UndecidedRow { trade_id, state, is_update, is_held, gets_record, successors };
+            self.predecessors.insert(*request_id, Predecessor::Undecided(row));
         }
         if is_held {
             self.held_trades.insert(trade_id.clone());
