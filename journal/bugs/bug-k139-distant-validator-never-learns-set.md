@@ -23,3 +23,14 @@ instead of seven. That needs links that open across different sets and unknown k
 
 It now needs 7.5 to 9 round trips, so its case at 450 ms passes. At 600 ms the result lay on both sides of 5 s, and a non-strict expected failure accepted both, which tested
 nothing. That case is now a strict expected failure at 800 ms, where 7.5 round trips take 6 s. **The bug is still open, also at 600 ms.**
+
+## The round trips, traced
+
+A model-made trace at 800 ms counted 8.5: 2.5 for TCP, TLS and the hello, 1 for the set and its seal, 1 for the start-up query in the new set, 0.4 until the client's retry,
+3 from the batch to the commit, and 0.5 for the reply. The leader was down, but validators gave up its term only once a quorum had announced the batch.
+
+**Fix.** A validator that holds an uncommitted batch now gives up the term of a stalled leader at once, which saves half a round trip.
+`term_of_a_stalled_leader_ends_while_the_first_batch_is_announced` fails without that. It has no known cost.
+
+**What remains.** Even with the query in the handshake and no retry, 6.5 round trips are left, or 5.2 s at 800 ms: 2.5 to connect, 1 for the seal, 2.5 to commit and 0.5 for the reply.
+Only a transport with no handshake could pass the expected failure. Its round trip is over twice the longest between continents.

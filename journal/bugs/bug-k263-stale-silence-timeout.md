@@ -19,10 +19,17 @@ is unchanged, and `silence_timeout_stays_long_while_acknowledgements_are_slow` g
 
 **Cost.** One attempt at a handshake at a time for each silent connection that opened at a round trip over 1 s.
 
-**A neighboring case remains.** All round trips rise gradually to 12 s. Then the queued packets are lost and one validator is killed at once.
+**A neighboring case.** All round trips rise gradually to 12 s. Then the queued packets are lost and one validator is killed at once.
 On a saturated machine, with four runs each, commits resumed after 5.4 to 6.6 s with records of 30 KB, and after 4.1 to 4.9 s with small ones.
-Without the loss they took 2.3 to 3.8 s. So the shortest silence timeout, 3.4 s, adds to the recovery from the kill. We did not try a
-shorter one: a healthy connection can be silent for 2 s, and a congested link already closes connections at 3.4 s.
-`commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout` is expected to fail. It simulates that timeout by blocked links:
-16 runs took 3.9 to 5.7 s, one of them over 5 s, and 0.6 to 1.6 s without the blockage.
-In a trace of a run of 5.05 s, one voter accepts none of the sequencer's pipelined blocks after the links return, probably because their timestamps are too old (R5). A whole deadline then passes before the abort.
+Without the loss they took 2.3 to 3.8 s. Connections have since been replaced after 2 s of silence, but one that is not stalls for 3.4 s.
+
+A trace of the simulated case showed what added to that. A proposer's timestamps follow its peers' clocks, which arrive 6 s late, and its proposal takes 6 s more.
+R5 allows for that by the excess round trip, but that ends with the first short sample. A voter then refused the pipelined blocks as too old, and a whole deadline
+passed before the abort. R5 now also accepts the age that a quorum's last 48 heartbeats allow.
+
+With only that change, two runs took 5.01 s once other timing had changed. Late heartbeats kept the median round trip at its cap of 1 s, so each fetch from the killed validator waited that long.
+While the median is over 4 s, the current round trip is now the longest recent sample below the cap, if there is one. Applied from 1 s on, that rule also acted on full links,
+and one seed of `relayed_chains_with_a_full_pipeline_cause_no_stall` then took 5.7 s.
+
+`commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout` was the expected failure. Its 16 runs took 4.5 to 5.1 s, and now take 4.2 to 4.7 s, of which 3.4 s are the
+stall. We did not repeat the runs on real processes. The cost is that a faulty proposer can use the older timestamps for up to 41 more heartbeats after such a round trip.

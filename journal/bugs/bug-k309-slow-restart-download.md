@@ -23,3 +23,25 @@ start, and took 2.7 to 4.2 s at 350 ms. So it uses a round trip of 1 s, at which
 ten runs, against about 2 s for a commit without a restart. Without its gap of 1 MB they took 5.5 to 6.2 s, so it mainly measures the links, the start-up query and the commit.
 
 **Cost.** None known.
+
+## The round trips, traced
+
+A model-made trace of that test's messages, in round trips:
+
+| Step | Before | Now |
+|---|---|---|
+| The next dial, TLS and the hello | 1.1 | 1.1 |
+| The first range of 512 KiB. The start-up query runs beside it | 1 | 1 |
+| The rest of the gap of 1 MB | 1 | 1 |
+| The fetch of the pending batch, which a download pauses. No timer runs until a quorum holds it | 1 | 0 |
+| Nullify votes, proposals, notarize votes and finalize votes | 2 | 2 |
+
+**So a start-up query inside the handshake would gain nothing,** and we did not build it: the first range takes the same round trip.
+
+**Fix.** An owner now sends a peer that connects its oldest uncommitted batches, up to 16 KiB, unless a quorum is healthy without that peer.
+`starting_validator_that_a_quorum_needs_gets_the_pending_batch_without_a_fetch` takes 3.2 to 3.5 simulated round trips. It takes 4.2 without this change and K139's, and 3.7 with only that one.
+The cost is up to 16 KiB from each owner for each connection, only while no quorum is healthy.
+
+**What remains.** A validator must download its gap before it votes, and that takes a time that grows with the gap. Connection, download and commit depend on each other,
+so some round trip and some gap exceed any limit. At 1 s and 1 MB they take 5.1 round trips, and the test is still an expected failure. A first range of 1 MiB would
+pass it, and would fail at a gap of 1.1 MB. With real TCP, slow start takes that round trip in any case.

@@ -40,3 +40,16 @@ chunk twice meets it. That [doubled the control bytes](../circuit-breaker.md#the
 So we removed them again. Only the first blockage switches, which fits the slow start of the lanes' unused TCP connections. To warm those, a lane would have to
 send twice whenever its rate rises. We tried that too: a lane copied its chunks to TCP until that had carried eight times the bytes in flight. The first
 blockage still caused a switch in three of five runs, against six of six without copies, so we removed it. On that saturated machine the longest commit took up to 8.5 s.
+
+## With padding
+
+Since [padding follows the load](../blocked-udp.md), we blocked UDP between four validators with kernel BBR, a routed round trip of 300 ms that their clients had too, and records of 8 KB. One run each:
+
+| Load | Blocked after | Processors | Switch | Longest gap |
+|---|---|---|---|---|
+| 45 Mbit/s | 5 s of that load | Shared | No | 0.7 s |
+| 90 Mbit/s | 2 s | Shared, then saturated by builds | No | 1.1 s |
+| 90 Mbit/s | 2 s | Starved: the validators got 0.5 cores | Yes | 1.6 s |
+
+The last two runs did not carry their load, and had a p99 of 14 and 38 s. In the last one the goodput was 1% of the load before the blockage. So we reproduced the switch and the p99 only with an overload, which is
+the case above, and never a gap over 5 s. We made no further change.

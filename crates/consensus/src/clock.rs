@@ -28,9 +28,13 @@ impl Environment {
         let is_ahead = timestamp.duration_since(self.now.wall) > MAX_CLOCK_OFFSET
             || timestamp.duration_since(high) > MAX_LEAD;
         // B7: a proposal waits for its proposer's disk and link, and for up to three collection times.
-        let max_age = MAX_CLOCK_OFFSET
-            + 4 * (self.timing.get_vote_delay() + self.timing.get_excess_round_trip() * 3 / 2);
-        let is_recent = self.now.wall.duration_since(timestamp) <= max_age;
+        let is_within_age = |excess_round_trip: Duration| {
+            self.now.wall.duration_since(timestamp)
+                <= MAX_CLOCK_OFFSET + 4 * (self.timing.get_vote_delay() + excess_round_trip * 3 / 2)
+        };
+        // The blocks that were proposed during a long round trip outlast it.
+        let is_recent = is_within_age(self.timing.get_excess_round_trip())
+            || is_within_age(self.peers.get_past_excess_round_trip());
         require_condition(is_recent && (!is_ahead || timestamp == parent))
     }
 

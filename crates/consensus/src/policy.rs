@@ -333,6 +333,8 @@ pub const MAX_DOWNLOAD_ASSIST_INTERVAL: Duration = ms(25_600);
 pub const MIN_REJOIN_INTERVAL: Duration = ms(500);
 /// The peers' votes are logged with the next sync, or once the log has been idle for this long.
 pub const WITNESS_SYNC_DELAY: Duration = ms(200);
+/// D1: the most bytes of its own uncommitted batches that a validator resends to a peer that a quorum needs.
+pub const MAX_RESENT_BATCH_BYTES: usize = 16 << 10;
 /// The time between two start-up queries.
 pub const QUERY_INTERVAL: Duration = ms(500);
 /// The time between two submissions of the own Rejoin entry.

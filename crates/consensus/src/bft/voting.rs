@@ -294,6 +294,12 @@ impl Bft {
             context.lanes.handle_missed_deadline(env);
             return Some("nullify_work_overdue");
         }
+        // The term then ends while a quorum announces the batch, and not half a round trip later.
+        let is_leader_stalled = leader
+            .is_some_and(|it| env.peers.is_stalled(it) && self.proposals.get(view, it).is_none());
+        if is_leader_stalled && env.peers.has_quorum() && context.lanes.has_uncommitted_batch() {
+            return Some("nullify_leader_silent");
+        }
         let pending_since = self.current.pending_since?;
         if is_excluded && !has_nullified {
             return Some("nullify_after_rejoin");

@@ -10,7 +10,10 @@ use super::Environment;
 use super::answer_budget::AnswerBudget;
 use super::flow::{Broadcast, Forwarding};
 use super::lane::{Lanes, OwnLane};
-use crate::policy::{COPY_BURST, FETCH_MARGIN, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, TARGET_BACKLOG};
+use crate::policy::{
+    COPY_BURST, FETCH_MARGIN, MAX_CHAIN_BYTES, MAX_CHAIN_LENGTH, MAX_RESENT_BATCH_BYTES,
+    TARGET_BACKLOG,
+};
 use crate::reindexing::Reindexing;
 use crate::{Action, FetchItem, Message, Recipient, Route};
 
@@ -123,6 +126,20 @@ impl Uplink {
         }
     }
 
+    /// D1: sends `peer`, which has just connected, the oldest own uncommitted batches, unless a quorum is
+    /// healthy without it. It would fetch them only after its download, and the quorum would wait for that.
+    pub fn resend_to_needed_peer(
+        &mut self,
+        env: &mut Environment,
+        lanes: &Lanes,
+        peer: ValidatorIndex,
+    ) {
+        let other_count = env.peers.get_healthy().iter().filter(|&it| it != peer).count();
+        if other_count < env.get_committee().get_quorum() && !env.peers.is_far_behind(peer) {
+            self.resend_own_batches(env, lanes, peer, Duration::ZERO, MAX_RESENT_BATCH_BYTES);
+        }
+    }
+
     /// G4: sends each rotated peer the own batches that may have been lost with the link to its old key.
     pub fn resend_to_rotated_peers(
         &mut self,
@@ -134,17 +151,27 @@ impl Uplink {
             |&peer: &_| by_key.find_previous_index(peer) != by_member.find_previous_index(peer);
         for peer in env.get_committee().iter_validators().filter(is_rotated) {
             let time = env.get_time().saturating_sub(env.peers.get_round_trip(peer) + FETCH_MARGIN);
-            for batch in
-                self.own_lane.send_window.iter_sent_since(time).filter_map(|id| lanes.get_batch(id))
-            {
-                if self.answer_budget.try_spend(env, peer, batch.get_packed_bytes().len()) {
-                    env.push_action(Action::SendBatch(
-                        Recipient::One(peer),
-                        batch.clone(),
-                        Route::Direct,
-                        Duration::ZERO,
-                    ));
-                }
+            self.resend_own_batches(env, lanes, peer, time, usize::MAX);
+        }
+    }
+
+    /// Sends the own uncommitted batches from `sent_at` on, as far as they fit `max_bytes`.
+    fn resend_own_batches(
+        &mut self,
+        env: &mut Environment,
+        lanes: &Lanes,
+        peer: ValidatorIndex,
+        sent_at: Duration,
+        max_bytes: usize,
+    ) {
+        let ids = self.own_lane.send_window.iter_sent_since(sent_at);
+        let mut total_bytes = 0;
+        for batch in ids.filter_map(|id| lanes.get_batch(id)) {
+            let byte_count = batch.get_packed_bytes().len();
+            total_bytes += byte_count;
+            if total_bytes <= max_bytes && self.answer_budget.try_spend(env, peer, byte_count) {
+                let (recipient, batch) = (Recipient::One(peer), batch.clone());
+                env.push_action(Action::SendBatch(recipient, batch, Route::Direct, Duration::ZERO));
             }
         }
     }

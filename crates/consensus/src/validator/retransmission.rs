@@ -136,6 +136,7 @@ impl Validator {
         let Context { env, lanes, .. } = &mut self.context;
         self.recovery.send_query(env, peer);
         lanes.reannounce_held(env, peer);
+        self.uplink.resend_to_needed_peer(env, lanes, peer);
         // All validators send these for each connection, which would fill a slow link for seconds.
         let epoch = self.instance.get_summary().epoch;
         let heartbeat = env.peers.get_heartbeat(peer);

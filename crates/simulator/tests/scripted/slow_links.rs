@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, LinkFaults, NodeId};
+use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, LinkFaults, NodeId, Violation};
+use kiravale_types::RequestKey;
 
-use crate::script::{Script, run_bft, run_optimistic, run_with_settings};
+use crate::script::{Outcome, Script, run_bft, run_optimistic, run_with_settings};
+
+const LONG_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// Sets the round trip of every link of `slow_nodes`.
 pub fn set_round_trip(script: &mut Script, slow_nodes: &[NodeId], round_trip: Duration) {
@@ -201,7 +204,6 @@ fn commits_resume_within_5_s_if_a_validator_fails_as_a_long_round_trip_ends() {
 
 /// K263: without a replacement, connections stall until the transport's shortest silence timeout.
 #[test]
-#[should_panic(expected = "commits resume more than 5 s after the round trip ended")]
 fn commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout() {
     fail_validator_after_long_round_trip(Duration::from_millis(3400));
 }
@@ -230,4 +232,54 @@ fn fail_validator_after_long_round_trip(stall_duration: Duration) {
             Ok(())
         });
     }
+}
+
+/// K309. The start-up query takes one round trip, and a proposal and three kinds of votes take two.
+#[test]
+fn starting_validator_that_a_quorum_needs_gets_the_pending_batch_without_a_fetch() {
+    run_bft(|script| {
+        let [restarted, owner] = stop_leader_and_voter(script)?;
+        let key = script.submit_new_request(owner).get_key();
+        script.run_for(5 * LONG_ROUND_TRIP)?;
+        script.start_node(restarted)?;
+        require_commit_within(script, owner, &key, 3.6)
+    });
+}
+
+/// K139. The batch, its announcements, a proposal and two kinds of votes take half a round trip each.
+#[test]
+fn term_of_a_stalled_leader_ends_while_the_first_batch_is_announced() {
+    run_bft(|script| {
+        let [restarted, owner] = stop_leader_and_voter(script)?;
+        script.start_node(restarted)?;
+        script.run_for(10 * LONG_ROUND_TRIP)?;
+        let key = script.submit_new_request(owner).get_key();
+        require_commit_within(script, owner, &key, 2.9)
+    });
+}
+
+/// Pauses the leader of an idle ledger and kills a voter. Returns that voter and a running one.
+fn stop_leader_and_voter(script: &mut Script) -> Result<[NodeId; 2], Violation> {
+    let mut nodes = script.list_nodes();
+    set_round_trip(script, &nodes, LONG_ROUND_TRIP);
+    script.drain_clients()?;
+    script.run_for(5 * LONG_ROUND_TRIP)?;
+    let leader = script.read_status(0).leader.unwrap().as_usize();
+    nodes.retain(|&node| node != leader);
+    script.kill_node(nodes[0]);
+    script.set_paused(leader, true);
+    Ok([nodes[0], nodes[1]])
+}
+
+fn require_commit_within(
+    script: &mut Script,
+    node: NodeId,
+    key: &RequestKey,
+    max_round_trip_count: f64,
+) -> Outcome {
+    let started_at = script.get_now();
+    script.wait_until("the request commits", |it| it.find_position(node, key).is_some())?;
+    let round_trip_count = (script.get_now() - started_at).div_duration_f64(LONG_ROUND_TRIP);
+    assert!(round_trip_count <= max_round_trip_count, "round_trip_count is {round_trip_count}");
+    Ok(())
 }

@@ -226,6 +226,11 @@ impl Lanes {
         }
     }
 
+    /// Returns whether this validator holds an uncommitted batch, which may not be available yet.
+    pub fn has_uncommitted_batch(&self) -> bool {
+        self.lanes.iter().flat_map(|lane| lane.slots.values()).any(|slot| slot.batch.is_some())
+    }
+
     /// Returns since when an available batch has been uncommitted, and is not in `cut`.
     pub fn get_oldest_pending_time(&self, cut: &Cut) -> Option<Duration> {
         self.iter_oldest_pending_tips(|id| !cut.is_below(id)).map(|tip| tip.since).min()

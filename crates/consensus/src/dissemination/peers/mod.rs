@@ -255,6 +255,13 @@ impl Peers {
         self.peers[peer.as_usize()].round_trips.unloaded.unwrap_or(DEFAULT_ROUND_TRIP)
     }
 
+    /// R5: returns the excess round trip (B7) that a quorum has had within its last heartbeats.
+    pub fn get_past_excess_round_trip(&self) -> Duration {
+        let peers = self.alive.iter().map(|peer| &self.peers[peer.as_usize()]);
+        select_lowest(peers.map(|it| it.round_trips.get_past_excess()), self.quorum)
+            .unwrap_or_default()
+    }
+
     fn get_queueing_delay(&self, peer: ValidatorIndex) -> Duration {
         self.peers[peer.as_usize()].round_trips.get_queueing_delay()
     }

@@ -1,5 +1,6 @@
 //! The round trips of this validator's links, and those that its peers report of theirs.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -9,6 +10,9 @@ use crate::policy::{
     CURRENT_ROUND_TRIP_SAMPLE_COUNT, DEFAULT_ROUND_TRIP, MAX_ROUND_TRIP,
     UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
 };
+
+/// A full link's queue varies up to this round trip, so only beyond it is a short sample a recovery.
+const MAX_QUEUED_ROUND_TRIP: Duration = Duration::from_secs(4);
 
 /// The measurements of the link to one peer.
 #[derive(Default, Clone)]
@@ -26,7 +30,13 @@ impl RoundTrips {
         self.samples.truncate(UNLOADED_ROUND_TRIP_SAMPLE_COUNT - 1);
         self.samples.push_front(sample);
         let samples = self.samples.iter().map(|&sample| sample.min(MAX_ROUND_TRIP));
-        self.current = Some(compute_median(samples.clone().take(CURRENT_ROUND_TRIP_SAMPLE_COUNT)));
+        let recent = || self.samples.iter().copied().take(CURRENT_ROUND_TRIP_SAMPLE_COUNT);
+        let median = compute_median(recent());
+        // A short sample ends the excess at once. The late heartbeats from before it must not keep the
+        // round trip at its cap either, because each unanswered fetch would wait for that long.
+        let recovered =
+            recent().filter(|&it| it < MAX_ROUND_TRIP && median > MAX_QUEUED_ROUND_TRIP);
+        self.current = recovered.max().or(Some(median.min(MAX_ROUND_TRIP)));
         self.unloaded = samples.min();
     }
 
@@ -39,6 +49,13 @@ impl RoundTrips {
     pub fn get_excess(&self, sample_count: usize) -> Duration {
         let min = self.samples.iter().take(sample_count).min();
         min.map_or(Duration::ZERO, |min| min.saturating_sub(MAX_ROUND_TRIP))
+    }
+
+    /// Returns by how much several of the kept samples exceed [`MAX_ROUND_TRIP`], however short the last are.
+    pub fn get_past_excess(&self) -> Duration {
+        let sample =
+            select_lowest(self.samples.iter().map(Reverse), CURRENT_ROUND_TRIP_SAMPLE_COUNT);
+        sample.map_or(Duration::ZERO, |it| it.0.saturating_sub(MAX_ROUND_TRIP))
     }
 
     pub fn get_reported(&self, other: ValidatorIndex) -> Duration {
