@@ -53,6 +53,8 @@ Single runs of release builds, p99 in ms:
 
 In the last, optimistic mode returned after 28 s, and the lowest goodput of 5 s was 86%, when the outage began.
 
+[Later traces](bugs/bug-k620-false-link-measurements.md) found the causes.
+
 ## K10
 
 With the first five changes, the longest simulated wait in the second second after an outage of 6 s is 4.0 s, and its test passes.

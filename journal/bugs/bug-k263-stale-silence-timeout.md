@@ -31,5 +31,5 @@ With only that change, two runs took 5.01 s once other timing had changed. Late 
 While the median is over 4 s, the current round trip is now the longest recent sample below the cap, if there is one. Applied from 1 s on, that rule also acted on full links,
 and one seed of `relayed_chains_with_a_full_pipeline_cause_no_stall` then took 5.7 s.
 
-`commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout` was the expected failure. Its 16 runs took 4.5 to 5.1 s, and now take 4.2 to 4.7 s, of which 3.4 s are the
+`commits_resume_within_5_s_if_connections_also_stall_until_their_silence_timeout` was the expected failure. Its 16 runs took 4.5 to 5.1 s, and now all take under 5 s, of which 3.4 s are the
 stall. We did not repeat the runs on real processes. The cost is that a faulty proposer can use the older timestamps for up to 41 more heartbeats after such a round trip.
