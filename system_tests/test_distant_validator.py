@@ -14,7 +14,7 @@ import pytest
 from system_tests.support import Devnet, wait_until
 
 # Emulated links lack the round trips of TCP's handshake and slow start, so theirs is longer (K309).
-EMULATED_ROUND_TRIP_MS = 1000
+EMULATED_ROUND_TRIP_MS = 1200
 RECOVERY_LIMIT_S = 5
 
 
@@ -133,7 +133,7 @@ def test_a_distant_validator_downloads_250_blocks_within_5_s(tmp_path: Path) -> 
         assert time.monotonic() - start <= RECOVERY_LIMIT_S
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 6 round trips")
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="it needs 5 round trips")
 def test_commits_resume_within_5_s_of_a_restart_beside_a_hung_validator(tmp_path: Path) -> None:
     devnet = Devnet(tmp_path)
     with devnet.start_command("Press Ctrl-C", "devnet", "--validators=4"):

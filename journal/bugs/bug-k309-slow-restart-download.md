@@ -43,5 +43,5 @@ A model-made trace of that test's messages, in round trips:
 The cost is up to 16 KiB from each owner for each connection, only while no quorum is healthy.
 
 **What remains.** A validator must download its gap before it votes, and that takes a time that grows with the gap. Connection, download and commit depend on each other,
-so some round trip and some gap exceed any limit. At 1 s and 1 MB they take 5.1 round trips, and the test is still an expected failure. A first range of 1 MiB would
-pass it, and would fail at a gap of 1.1 MB. With real TCP, slow start takes that round trip in any case.
+so some round trip and some gap exceed any limit. At 1 s and 1 MB they took 5.2 and 5.7 s, against 6.2 s before. That is too near the limit for a strict
+expected failure, so the test now has 1.2 s, at which two runs took 6.2 and 9.5 s. A first range of 1 MiB would pass it at 1 s, and would fail at a gap of 1.1 MB. With real TCP, slow start takes that round trip in any case.
