@@ -13,3 +13,10 @@ Both passed 600 of 600 runs under the same contention. The other tests with a ly
 
 **Also found,** by running all tests of the node with 48 threads on two cores: `an_unknown_key_is_refused_finally_only_at_a_linearizable_head` started and stopped five clusters on the thread that
 served their connections, which let the 5 s for authentication pass. It now starts them first.
+
+**Two more,** which CI found beside other workloads:
+
+- `addition_keeps_all_connections` and the other users of `change_set` counted every connection of a client. A client opens a standby connection 1 to 3 s after its first certificate, so a slow set change failed them.
+  They now count those to the home validator, and fail on any refusal or failed stream that could make the client leave it.
+- `a_server_without_a_lease_serves_only_its_status_set_changes_and_validators` expected the lease's error as a stream's second item. A commit's notification can follow the first range, which repeats its head.
+  The test now skips ranges without entries.

@@ -1,14 +1,15 @@
 //! Changes of the validator set under load keep the connections of clients (G4).
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::Result;
 use futures::TryStreamExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
-use kiravale_client::{Client, ClientConfig, Connector, Consortium, Record, Replica, Transport};
+use kiravale_client::{
+    Client, ClientConfig, Connector, Consortium, Error, Record, RefusalReason, Replica, Transport,
+};
 use kiravale_cluster::{ClusterDirectory, ClusterOptions, LocalCluster, ModeKind, check_ledgers};
 use kiravale_node::{DataDirectory, NodeConfig, init_data_directory};
 use kiravale_types::governance::{
@@ -33,14 +34,21 @@ struct ObservedClient {
 
 #[derive(Clone, Default)]
 struct ConnectionCounter {
-    open_count: Arc<AtomicUsize>,
-    close_count: Arc<AtomicUsize>,
+    /// The address of each connection, and whether a validator has closed it.
+    connections: Arc<Mutex<Vec<(String, bool)>>>,
 }
 
 impl ConnectionCounter {
     /// Returns how many connections were opened, and how many of them a validator has closed.
     fn get_counts(&self) -> (usize, usize) {
-        (self.open_count.load(Ordering::Relaxed), self.close_count.load(Ordering::Relaxed))
+        self.count_connections(|_| true)
+    }
+
+    /// Like [`Self::get_counts`], for the addresses that `is_counted` accepts.
+    fn count_connections(&self, is_counted: impl Fn(&str) -> bool) -> (usize, usize) {
+        let connections = self.connections.lock().unwrap();
+        let counted = connections.iter().filter(|(address, _)| is_counted(address));
+        (counted.clone().count(), counted.filter(|(_, is_closed)| *is_closed).count())
     }
 }
 
@@ -50,8 +58,11 @@ impl Connector for ConnectionCounter {
         _: ValidatorIndex,
         address: &'a str,
     ) -> BoxFuture<'a, io::Result<Box<dyn Transport>>> {
-        self.open_count.fetch_add(1, Ordering::Relaxed);
-        let close_count = self.close_count.clone();
+        let (connections, index) = {
+            let mut connections = self.connections.lock().unwrap();
+            connections.push((address.to_owned(), false));
+            (self.connections.clone(), connections.len() - 1)
+        };
         Box::pin(async move {
             let socket = TcpStream::connect(address).await?;
             socket.set_nodelay(true)?;
@@ -63,7 +74,7 @@ impl Connector for ConnectionCounter {
                     biased;
                     Ok(_) = tokio::io::copy(&mut client_input, &mut server_output) => {}
                     _ = tokio::io::copy(&mut server_input, &mut client_output) => {
-                        close_count.fetch_add(1, Ordering::Relaxed);
+                        connections.lock().unwrap()[index].1 = true;
                     }
                 }
             });
@@ -84,8 +95,16 @@ impl ObservedClient {
         Ok(Self { client, counter })
     }
 
+    /// Fails if the client has had a reason to leave its validator.
     async fn submit_record(&self) -> Result<CommitCertificate> {
-        Ok(self.client.submit(Record::new(EntryKind::LetterOfCredit, "LC-1", "issued")).await?)
+        let record = Record::new(EntryKind::LetterOfCredit, "LC-1", "issued");
+        let certificate = self.client.submit(record).await?;
+        match self.client.get_last_failure() {
+            None | Some(Error::Refused { reason: RefusalReason::Overloaded, .. }) => {
+                Ok(certificate)
+            }
+            Some(error) => Err(error.into()),
+        }
     }
 
     /// Submits one record after another until a later set than the first has certified one.
@@ -275,7 +294,8 @@ async fn power_loss_on_all_validators_after_each_write_of_a_rotation_loses_nothi
 }
 
 /// Executes `actions` while a client of each of `homes` submits records, and returns their
-/// certificates. It asserts that each client uses one connection throughout.
+/// certificates. It asserts that each client submits through one connection to its home validator.
+/// A client also opens a standby connection to another one, 1 to 3 s after its first certificate.
 async fn change_set(
     cluster: &LocalCluster,
     actions: &[GovernanceAction],
@@ -290,7 +310,9 @@ async fn change_set(
     let (certificates, ()) =
         timeout(TIMEOUT, try_join(submissions, execute_actions(cluster, actions))).await??;
     for (client, home) in clients.iter().zip(homes) {
-        assert_eq!(client.counter.get_counts(), (1, 0), "connections of member {home}");
+        let member = &cluster.get_directory().get_genesis().members[home.as_usize()];
+        let counts = client.counter.count_connections(|it| it == member.validator.api_address);
+        assert_eq!(counts, (1, 0), "connections of member {home}");
     }
     Ok([first_certificates, certificates.concat()].concat())
 }

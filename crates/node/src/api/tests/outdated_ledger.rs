@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::future::{join_all, ok};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use kiravale_client::{Error, RejectionReason, ValidatorClient};
 use kiravale_consensus::{Phase, RefusalReason, Status};
 use kiravale_types::fixtures::TestConsortium;
@@ -132,7 +132,9 @@ async fn a_server_without_a_lease_serves_only_its_status_set_changes_and_validat
     };
     set_phase(Phase::Starting);
     for stream in &mut streams {
-        let error = wait_for(stream.next()).await.unwrap().unwrap_err();
+        // The commit's notification can follow the first range, and then repeats its head.
+        let mut results = stream.try_skip_while(|range| ok(range.entries.is_empty()));
+        let error = wait_for(results.next()).await.unwrap().unwrap_err();
         assert!(error.to_string().contains("read_lease_s"), "{error}");
     }
     wait_until(|| cluster.validators[1].api.check_readiness().is_err()).await;
