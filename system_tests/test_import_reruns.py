@@ -11,6 +11,8 @@ from uuid import UUID, uuid4
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
+from system_tests.faulty_api import edit_responses
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_row_results import derive_id, submit_rows
 
@@ -158,31 +160,28 @@ def test_any_conversion_of_a_file_that_an_earlier_release_began_is_refused(
     assert read_texts(devnet, trade_id) == texts[:row_count]
 
 
+@mark_open_bug("L1")
 def test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused(devnet: Devnet) -> None:
     trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
     submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
     assert import_rows(devnet, trade_id, payloads).returncode == 1
     import_rows(devnet, trade_id, ["a\nb\nc"])
     texts = read_texts(devnet, trade_id)
-    assert len(texts) == 1
+    require_promise(len(texts) == 1, f"the row has {len(texts)} records")
 
 
-def test_such_a_row_is_refused_behind_the_unrecorded_rows_of_other_trades(devnet: Devnet) -> None:
-    trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
-    submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
-    trade_ids = [*(uuid4().hex for _ in range(8)), trade_id]
-    rows = [{"kind": "payment_release", "trade_id": it, "payload": "a\nb\nc"} for it in trade_ids]
-    submit_rows(devnet, rows, f"--import-id={trade_id}")
-    texts = read_texts(devnet, trade_id)
-    assert len(texts) == 1
-
-
-def test_such_a_row_is_refused_behind_the_first_page_of_its_trade(devnet: Devnet) -> None:
-    trade_id, payloads = uuid4().hex, ["a\r\nb\nc"]
-    # A page of a timeline ends at 1 MiB.
-    rows = [{"kind": "payment_release", "trade_id": trade_id, "payload": "x" * 250_000}] * 12
+def test_a_new_import_downloads_no_earlier_record_of_its_trade(devnet: Devnet) -> None:
+    trade_id, document = uuid4().hex, "x" * 250_000
+    rows = [{"kind": "payment_release", "trade_id": trade_id, "payload": document}] * 4
     submit_rows(devnet, rows, f"--import-id={uuid4().hex}")
-    submit_row(devnet, trade_id, payloads[0], derive_earlier_id(trade_id, payloads, 0))
-    process = import_rows(devnet, trade_id, ["a\nb\nc"])
-    assert process.returncode == 1 and "a release before 0.4.0" in process.stderr
-    assert len(read_texts(devnet, trade_id)) == len(rows) + 1
+    response_sizes: list[int] = []
+
+    def record_response_size(_: bytes, response: bytes) -> bytes:
+        response_sizes.append(len(response))
+        return response
+
+    path = write_file(devnet, trade_id, ["a\nb\nc"], True, {})
+    with edit_responses(devnet, dict.fromkeys(range(4), record_response_size)) as genesis:
+        options = (genesis, f"--file={path}", f"--import-id={trade_id}")
+        assert devnet.run_json_command("submit", *options)["new_count"] == 1
+    assert 0 < sum(response_sizes) < len(document)

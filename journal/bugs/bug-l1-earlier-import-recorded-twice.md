@@ -16,19 +16,21 @@ Refusing every match: a recurring payment would need a `request_id` for good.
 **Limits.** An edited copy of an interrupted old import is another set of rows, as under another import id. Encrypted rows are not looked up, because
 their earlier id is a public hash of the plaintext.
 
-**Mixed line ends.** If a row mixed several kinds of line end within its payload, a converted copy has lost the bytes that give its id, and [enumerating them](bug-k36-line-ends.md) failed. The record still has them. So the
-command reads the whole timeline of each trade that has a row with several line ends, and derives the id from each record with such a row's text. One match refuses the file.
+**Still open.** If every recorded row mixed several kinds of line end within its payload, a converted copy has lost the bytes that give their ids. The attempt of
+[K36](bug-k36-line-ends.md), to enumerate such forms, failed; its match by text needs the call `FindRows`, which 0.4.0 removed.
+`test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused` in `system_tests/test_import_reruns.py` is the expected failure.
 
-**Failed attempt.** Only the first page of the first 8 such trades was read. That missed a reordered copy of an interrupted import, and a trade that already had a page of records.
-No cheaper filter is exact: a converted copy looks like any other file, and a client of an earlier release can have sent its rows at any time.
+**Failed attempts.** The record still has those bytes, so the command searched the timelines of the trades with multi-line rows. Every import pays for that, because a converted copy looks like any other file. Both versions are undone.
 
-`test_a_converted_copy_of_an_earlier_row_with_mixed_line_ends_is_refused` and the two tests `test_such_a_row_is_refused_behind_...` in `system_tests/test_import_reruns.py` fail without these fixes.
+| Search | Result |
+|---|---|
+| The first page of the first 8 trades (beb73429) | It missed a reordered copy, and a trade that already had a page of records. It caused [K1007](bug-k1007-slow-link-blocks-first-import.md) |
+| Every page of every trade (e393e4c5) | It missed nothing, but downloads those trades' whole history in each import, so K1007 stayed. A file of 10,000 new trades took 8.4 to 8.6 s instead of 0.5 to 0.6 s on one machine (debug against release build) |
+
+Untried: a search that follows the link's rate, only on ledgers that a release before 0.4.0 founded. It would still download that history, unless validators match the text in a new call.
 
 **Test.** Interrupted imports of the real releases 0.1.0 to 0.3.0 were refused after an upgrade. `a_file_of_release_0_3_0_is_told_from_one_that_shares_its_rows`
 has that release's ids and tags. Also `test_rows_that_release_0_3_0_imported_are_not_recorded_again` and `test_a_converted_copy_of_an_interrupted_earlier_import_is_refused` in
 `system_tests/test_row_results.py`, which fail without the fix.
 
-**Cost.** The first run of an import reads its file once more, and looks up each row without an id (four ids for a row with line ends). That is unmeasured.
-It also reads a timeline from f + 1 validators for each trade with a plain row that has several line ends and no `request_id`, 32 at a time, and waits while they lack a trade index.
-A file of 10,000 such trades takes 8.4 to 8.6 s instead of 0.5 to 0.6 s on one loaded machine (three alternating runs; a debug build against a release build). The default read budget allows 1,900 trades a second.
-At a round trip of 300 ms, the three round trips of each read allow about 35 a second, which is unmeasured. A rerun reads no timeline.
+**Cost.** The first run of an import reads its file once more, and looks up each row without an id (four ids for a row with line ends). Unmeasured.

@@ -3,10 +3,10 @@
 //! Those releases had no import ids, so an import cannot continue their work. It must be refused if it
 //! may repeat it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
-use kiravale_types::row_content::{list_line_end_forms, normalize_line_ends};
-use kiravale_types::{Digest, EntryKind, Request, RequestId};
+use kiravale_types::row_content::list_line_end_forms;
+use kiravale_types::{Digest, RequestId};
 
 use super::Row;
 use super::import::encode_uuid;
@@ -25,10 +25,6 @@ pub struct EarlierImport {
     candidates: Vec<(u64, RequestId)>,
     /// Whether a conversion of line ends may have changed `file_id`.
     has_line_ends: bool,
-    /// The trades with a row that has several line ends, and so may have mixed them before a conversion.
-    searched_trades: BTreeSet<String>,
-    /// The line of each such row, by the id of its form with LF.
-    searched_rows: HashMap<RequestId, u64>,
 }
 
 /// A row, and a record of an earlier release with its content.
@@ -47,58 +43,19 @@ impl EarlierImport {
     pub fn add_row(&mut self, Row { line_number, record, has_derived_id, is_text }: &Row) {
         let mut row_id = record.request_id;
         if *has_derived_id && record.recipients.is_none() && record.streams.is_empty() {
-            let derive_row_id = |payload: &[u8], repetition_count| {
-                derive_row_id(record.kind, &record.trade_id, payload, repetition_count)
-            };
-            let first_id = derive_row_id(&record.payload, 0);
+            let first_id = derive_row_id(record, &record.payload, 0);
             let count =
                 self.repetition_counts.entry(first_id).and_modify(|it| *it += 1).or_default();
-            row_id = if *count == 0 { first_id } else { derive_row_id(&record.payload, *count) };
+            row_id =
+                if *count == 0 { first_id } else { derive_row_id(record, &record.payload, *count) };
             self.candidates.push((*line_number, row_id));
             for payload in is_text.then(|| list_line_end_forms(&record.payload)).iter().flatten() {
                 self.has_line_ends = true;
-                self.candidates.push((*line_number, derive_row_id(payload, 0)));
-            }
-            if *is_text {
-                self.add_searched_row(*line_number, record);
+                self.candidates.push((*line_number, derive_row_id(record, payload, 0)));
             }
         }
         let summand = RequestId::from_digest(&Digest::hash_bytes(&row_id.0));
         self.file_id = self.file_id.wrapping_add(u128::from_le_bytes(summand.0));
-    }
-
-    fn add_searched_row(
-        &mut self,
-        line_number: u64,
-        Record { kind, trade_id, payload, .. }: &Record,
-    ) {
-        let text = normalize_line_ends(payload);
-        if text.iter().filter(|&&it| it == b'\n').count() > 1 {
-            self.searched_trades.insert(trade_id.clone());
-            self.searched_rows
-                .entry(derive_row_id(*kind, trade_id, &text, 0))
-                .or_insert(line_number);
-        }
-    }
-
-    /// Returns the trades whose records must all be passed to [`EarlierImport::add_record`].
-    pub fn list_searched_trades(&self) -> Vec<String> {
-        self.searched_trades.iter().cloned().collect()
-    }
-
-    /// Adds the id of `record` to [`EarlierImport::list_row_ids`] if an earlier release derived it from a row
-    /// with other line ends.
-    pub fn add_record(&mut self, record: &Request) {
-        let derive_id =
-            |payload| derive_row_id(record.get_kind(), record.get_trade_id(), payload, 0);
-        let (request_id, text) =
-            (record.get_key().request_id, normalize_line_ends(record.get_payload()));
-        if request_id == derive_id(record.get_payload())
-            && let Some(&line_number) = self.searched_rows.get(&derive_id(&text))
-        {
-            let index = self.candidates.partition_point(|it| it.0 <= line_number);
-            self.candidates.insert(index, (line_number, request_id));
-        }
     }
 
     /// Returns the ids to look up first.
@@ -159,16 +116,11 @@ impl EarlierImport {
     }
 }
 
-fn derive_row_id(
-    kind: EntryKind,
-    trade_id: &str,
-    payload: &[u8],
-    repetition_count: u64,
-) -> RequestId {
+fn derive_row_id(record: &Record, payload: &[u8], repetition_count: u64) -> RequestId {
     encode_uuid(Digest::hash_parts(&[
         b"kiravale/row-id/v1\0",
-        &[kind as u8, trade_id.len() as u8],
-        trade_id.as_bytes(),
+        &[record.kind as u8, record.trade_id.len() as u8],
+        record.trade_id.as_bytes(),
         payload,
         &repetition_count.to_le_bytes(),
     ]))

@@ -27,7 +27,6 @@ pub async fn check_earlier_import(
     for row in read_rows(file)? {
         earlier.add_row(&row?);
     }
-    lookup.read_timelines(&earlier.list_searched_trades(), |it| earlier.add_record(it)).await?;
     let origins = lookup.find_records(&earlier.list_row_ids(), identity).await?;
     let scoped_states = lookup.find_recorded_ids(&earlier.list_scoped_ids(&origins)).await?;
     let mut errors = RowErrors::default();

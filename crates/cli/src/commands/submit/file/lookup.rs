@@ -1,14 +1,12 @@
 //! The reads that precede the submission of a file. They are retried while any makes progress.
 
-use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use kiravale_client::{Error, RequestOrigin};
 use kiravale_proto::MAX_LOOKUP_ID_COUNT;
-use kiravale_types::{Position, Request, RequestId};
+use kiravale_types::{Position, RequestId};
 use tokio::sync::Notify;
 
 use super::window::Window;
@@ -16,8 +14,6 @@ use crate::commands::connection::Connection;
 
 /// At a round trip of 300 ms, this many calls look up 100,000 rows per second.
 const CONCURRENT_LOOKUP_COUNT: usize = 8;
-/// Below a validator's limit of calls per connection.
-const CONCURRENT_TIMELINE_COUNT: usize = 32;
 const MAX_LOOKUP_BYTES: usize = MAX_LOOKUP_ID_COUNT * size_of::<RequestId>();
 /// Sending it to 11 validators takes 0.2 s at 2 Mbit/s.
 const MIN_WINDOW_BYTES: usize = 4 << 10;
@@ -70,30 +66,6 @@ impl<'a> Lookup<'a> {
             window.record_response(0, size_of_val(round), started_at.elapsed());
         }
         Ok(results)
-    }
-
-    /// Passes each entry of the timelines of `trade_ids` to `add_record`.
-    pub async fn read_timelines(
-        &self,
-        trade_ids: &[String],
-        add_record: impl FnMut(&Request),
-    ) -> Result<()> {
-        let add_record = &RefCell::new(add_record);
-        let read_timeline = async |trade_id: &String| {
-            let start = Cell::new(Position(0));
-            let read_remaining_pages = || async {
-                let mut pages = self.connection.client.read_timeline(trade_id, start.get());
-                while let Some(page) = pages.try_next().await? {
-                    page.entries.iter().for_each(|it| add_record.borrow_mut()(&it.entry.request));
-                    start.set(page.end);
-                    self.progress.notify_waiters();
-                }
-                Ok(())
-            };
-            self.retry_read(read_remaining_pages).await
-        };
-        let reads = stream::iter(trade_ids).map(read_timeline);
-        reads.buffer_unordered(CONCURRENT_TIMELINE_COUNT).try_collect().await
     }
 
     async fn find_chunk(
