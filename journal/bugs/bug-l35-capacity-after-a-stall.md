@@ -6,6 +6,7 @@
 estimate fell to 200 kB/s. It then needed 8 s to grow back.
 
 **Fix.** A backlog that still grows at the lowest grants does not lower the estimate. Under real overload the send windows end that growth, and the estimate follows again.
+A first version took any growth for a stall, and failed `rate_converges_on_that_of_the_resource`. The backlog must now grow at half the speed of the clock or more.
 
 | Load simulator: every disk stalls for 10 s at 300 tx/s of 4 KB | Before | After |
 |---|---|---|

@@ -19,6 +19,9 @@ pub(crate) enum Job {
     Sync(SyncTicket),
 }
 
+/// Only a sync shows that a disk has recovered, and the timeouts stay long until then.
+const MAX_OPTIONAL_SYNC_DELAY: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub(crate) struct BacklogMeter {
     verifications: JobQueue,
@@ -79,7 +82,9 @@ impl BacklogMeter {
 
     pub fn finish_sync(&mut self, ticket: SyncTicket, now: Duration) {
         let duration = self.syncs.get_age(now);
-        self.repeated_sync_duration = self.last_sync_duration.min(duration);
+        // Syncs that one stall has delayed end together.
+        let own_duration = duration.min(now.saturating_sub(self.last_sync_ended_at));
+        self.repeated_sync_duration = self.last_sync_duration.min(own_duration);
         self.last_sync_duration = duration;
         self.last_sync_ended_at = now;
         self.finish_job(Job::Sync(ticket));
@@ -124,10 +129,10 @@ impl BacklogMeter {
     /// slow disk it leaves the peers the time for their own syncs, which precede that vote.
     pub fn is_optional_sync_permitted(&self, now: Duration) -> bool {
         let excess = self.repeated_sync_duration.saturating_sub(NORMAL_SYNC_DURATION);
+        let delay = (SYNCS_PER_COMMIT * excess).min(MAX_OPTIONAL_SYNC_DELAY);
         !self.is_vote_expected
             || excess.is_zero()
-            || (self.syncs.0.is_empty()
-                && self.last_sync_ended_at + SYNCS_PER_COMMIT * excess <= now)
+            || (self.syncs.0.is_empty() && self.last_sync_ended_at + delay <= now)
     }
 
     /// Returns the time from the request of the last sync to its end, or of the running one if longer.

@@ -45,7 +45,7 @@ impl Capacity {
     pub fn update_estimate(&mut self, backlog: Duration, used_rate: f64, elapsed: Duration) {
         let target = TARGET_BACKLOG;
         // One sample may be a stall, after which the backlog disappears at any rate.
-        let is_growing = backlog >= self.last_sample;
+        let is_growing = backlog >= self.last_sample + elapsed / 2;
         self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
         if self.backlog < target / 2 {
             self.calm_duration += elapsed;
@@ -56,7 +56,7 @@ impl Capacity {
         if self.backlog > target {
             self.estimate = self.estimate.min(self.max_rate);
             // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource. One
-            // that still grows at the lowest grants is a stall, which shows nothing of the rate after it.
+            // that still grows with the clock at the lowest grants is a stall, which shows nothing of the later rate.
             if !is_growing || self.compute_gain() > MIN_GRANTED_FRACTION {
                 self.estimate += step * (used_rate.min(self.estimate) - self.estimate);
             }
