@@ -12,13 +12,12 @@
 
 The earlier guess, that thread lateness hides the queue, was not the cause: allowing less for it made false measurements more frequent.
 
-A model-made review then found that an overload with only rejected measurements could make a standing queue the baseline. It is now measured first.
+A model-made review then found that an overload with only rejected measurements can make a standing queue the baseline. Measuring it first caused [K1010](bug-k1010-transient-delay-lowers-estimate.md), so that stays.
 
 **Tests.** `outbound_loss_fraction_is_that_of_the_reported_datagrams`, `short_delay_at_a_low_rate_does_not_lower_the_estimate_below_the_recent_rate` and
-`downlink_that_delivers_more_than_its_measurement_returns_to_the_configured_rate`. We saw only the second fail without its fix. `link_that_slows_down_is_measured_below_its_recent_rate` and
-`standing_queue_below_the_recent_rate_is_measured_before_it_counts_as_normal` guard a real slowdown.
+`downlink_that_delivers_more_than_its_measurement_returns_to_the_configured_rate`. We saw only the second fail without its fix. `link_that_slows_down_is_measured_below_its_recent_rate` guards a real slowdown.
 
-**Cost.** A link that really slows down is measured 0.3 to 1.5 s later. Two bytes of the feedback have another meaning in protocol 5.
+**Cost.** A link that really slows down is measured 0.3 s later, or only at its next overload if its queue stops growing sooner. Two bytes of the feedback have another meaning in protocol 5.
 
 **Failed attempts at the open cause,** beside eight busy loops. The validators got 1.4 to 1.6 cores whatever they did, and 2.8 when alone, so these runs also lacked processor time.
 

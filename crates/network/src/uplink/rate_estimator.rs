@@ -61,8 +61,6 @@ struct Measurement {
 struct Overload {
     confirmed_measurement: Measurement,
     measurement_count: u32,
-    /// Whether one of those measurements was plausible, and so has changed the estimate.
-    has_lowered_rate: bool,
     /// For how long the queue has grown, or the loss has lasted, in every interval.
     unbroken_duration: Duration,
     /// The highest queueing delay since the last check, and the time since then.
@@ -149,7 +147,6 @@ impl RateEstimator {
         }
         if should_measure && rate >= self.get_min_plausible_rate().min(self.get_rate()) {
             self.measurement = Measurement { rate: rate.max(min_rate), age: Duration::ZERO };
-            self.overload.iter_mut().for_each(|it| it.has_lowered_rate = true);
         }
     }
 
@@ -176,7 +173,6 @@ impl RateEstimator {
             self.overload = is_overloaded.then_some(Overload {
                 confirmed_measurement: self.measurement,
                 measurement_count: 1,
-                has_lowered_rate: false,
                 unbroken_duration: Duration::ZERO,
                 checked_delay: signal.queueing_delay,
                 unchecked_duration: Duration::ZERO,
@@ -198,10 +194,7 @@ impl RateEstimator {
         (overload.checked_delay, overload.unchecked_duration) =
             (signal.queueing_delay, Duration::ZERO);
         overload.measurement_count += u32::from(!is_falling);
-        // A standing queue has another cause only if a lower rate has failed to drain it.
-        if overload.measurement_count > MAX_MEASUREMENT_COUNT && !overload.has_lowered_rate {
-            (overload.measurement_count, self.delivered_rate) = (1, DeliveredRate::default());
-        } else if overload.measurement_count > MAX_MEASUREMENT_COUNT {
+        if overload.measurement_count > MAX_MEASUREMENT_COUNT {
             (self.measurement, self.baseline) = (overload.confirmed_measurement, signal);
             self.overload = None;
             return false;

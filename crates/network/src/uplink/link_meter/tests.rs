@@ -308,17 +308,15 @@ fn downlink_that_delivers_more_than_its_measurement_returns_to_the_configured_ra
     assert_eq!([0; 10].map(|delay_ms| run_interval(delay_ms, 0.4))[9], 100.0);
 }
 
-/// Send windows stop the growth of the queue before that shows a slower link.
+/// K1010: the end of the delay would confirm any measurement that was taken during it.
 #[test]
-fn standing_queue_below_the_recent_rate_is_measured_before_it_counts_as_normal() {
+fn standing_delay_at_a_low_rate_does_not_lower_the_estimate() {
     let mut model = Model::new(1, 1.0, 0.8);
     model.run_intervals(30);
     model.offered_rate = 0.4 * CONFIGURED_RATE;
     model.run_intervals(10);
-    for delay_ms in [0, 30, 60] {
+    for (delay_ms, interval_count) in [(0, 1), (30, 1), (60, 18), (0, 50)] {
         model.added_signals.fill(build_signal(delay_ms, 0.0));
-        assert_eq!(model.run_intervals(1).min_estimate, CONFIGURED_RATE);
+        assert_eq!(model.run_intervals(interval_count).min_estimate, CONFIGURED_RATE);
     }
-    let estimate = model.run_intervals(17).min_estimate;
-    assert!(estimate < 1.05 * model.offered_rate, "estimate is {estimate}");
 }
