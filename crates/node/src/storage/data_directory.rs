@@ -376,12 +376,12 @@ impl DataDirectory {
                 self.guard.log_lock.run_before_votes(convert_log).transpose()?;
                 replace_key(next_secret, next_secret).map(|_| true)
             })?;
-        let (ledger_id, new_key) = (committee.get_ledger_id(), next_key.get_public_key());
+        let new_key = next_key.get_public_key();
         let previous_key = self.rotated_key.lock().replace(next_key.clone());
         let old_key =
             previous_key.filter(|it| self.find_rotated_key(committee, it).is_some()).unwrap_or(key);
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
-        if let Err(error) = move_next_key(&self.path, ledger_id, &old_key, new_key) {
+        if let Err(error) = move_next_key(&self.path, newest_set, &old_key, new_key) {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;

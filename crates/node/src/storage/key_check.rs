@@ -3,7 +3,8 @@
 //! The key in use is that of `next-validator.key` if a rotation to it is proven, and otherwise that of
 //! `validator.key`. The proof is the newest known set with the next key or, if no known set has that key,
 //! the retired key's signature of it. No file that only the next key authenticates is a proof, because an
-//! editor can write both.
+//! editor can write both. A key in no known set may be later than all of them, so it is never deleted, and
+//! stays in use if `key-succession` shows that a rotation has led to it.
 //!
 //! The first of these files that names a key decides the owner:
 //!
@@ -72,6 +73,10 @@ pub(super) fn is_rotation_proven(
     if committee.find_member(&next_key).is_none() {
         // The sets are stored only in `ledger/` and `vote-log/`, which may both be lost.
         return key != next_key && find_latest_key(data_path, committee, key) == next_key;
+    }
+    // If the next key were later than a key that a set has had, the known sets would have both.
+    if committee.find_member(&key).is_none() && load_key_succession(data_path).ends_with_key(key) {
+        return false;
     }
     let find_key =
         |set: &Committee| [key, next_key].into_iter().find(|it| set.find_validator(it).is_some());

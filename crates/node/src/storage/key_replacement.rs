@@ -42,17 +42,20 @@ pub(crate) fn store_key_succession(directory: &Path, succession: &KeySuccession)
 }
 
 /// Replaces `old_key` by the next key file, which holds `new_key`. The caller syncs `data_directory`.
+/// `committee` is the newest known set.
 pub(crate) fn move_next_key(
     data_directory: &Path,
-    ledger_id: &Digest,
+    committee: &Committee,
     old_key: &SecretKey,
     new_key: PublicKey,
 ) -> io::Result<()> {
-    if let Err(error) = record_rotation(data_directory, ledger_id, old_key, new_key) {
+    if let Err(error) = record_rotation(data_directory, committee.get_ledger_id(), old_key, new_key)
+    {
         tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
     }
     let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
         .map(|name| data_directory.join(name));
+    keep_unknown_key(&key_path, committee)?;
     replace_key_file(&key_path, &next_path)?;
     tracing::info!("rotated the validator key");
     Ok(())
@@ -86,7 +89,7 @@ fn move_live_key(data_directory: &Path, committee: &Committee, live_key: PublicK
         remove_copied_key(data_directory)?;
     } else {
         check_retired_key(data_directory, committee, &old_key, live_key)?;
-        move_next_key(data_directory, committee.get_ledger_id(), &old_key, live_key)?;
+        move_next_key(data_directory, committee, &old_key, live_key)?;
     }
     Ok(File::open(data_directory)?.sync_all()?)
 }
@@ -124,6 +127,26 @@ fn record_rotation(
 fn read_succession_file(path: &Path) -> Result<KeySuccession> {
     let bytes = read_from_device(path, 0..MAX_SUCCESSION_BYTES)?;
     Ok(if bytes.is_empty() { KeySuccession::default() } else { decode(&bytes)? })
+}
+
+/// Durably gives the key file a second name beside its target, unless a known set has its key. An editor can
+/// delete the later sets, in which that key is current.
+fn keep_unknown_key(key_path: &Path, committee: &Committee) -> io::Result<()> {
+    let target_path = key_path.canonicalize()?;
+    let read_public_key =
+        |path: &Path| read_key_file(path).map(|key| key.get_public_key()).map_err(io::Error::other);
+    let public_key = read_public_key(&target_path)?;
+    if committee.find_member(&public_key).is_some() {
+        return Ok(());
+    }
+    let path = target_path.with_file_name(format!("replaced-{public_key}.key"));
+    match fs::hard_link(&target_path, &path) {
+        // An interrupted move has created it.
+        Err(_) if path != target_path && read_public_key(&path).ok() == Some(public_key) => {}
+        result => result?,
+    }
+    tracing::warn!(?path, "keeping a replaced key that no known validator set has");
+    sync_parent(&path)
 }
 
 /// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic

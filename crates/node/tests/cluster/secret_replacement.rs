@@ -111,6 +111,8 @@ fn rotation_after_a_power_loss_causes_no_damage_record() {
         .unwrap();
     cluster.start_node(0);
     assert!(!next_key_path.exists() && !path.join("damage.json").exists());
+    // Without an authentic durable length, the torn bytes would stay in the segment as synced ones.
+    assert!(path.join("ledger/discarded").read_dir().is_ok_and(|entries| entries.count() > 0));
 }
 
 #[test]

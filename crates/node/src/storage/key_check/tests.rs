@@ -9,7 +9,7 @@ use kiravale_consensus::LogIdentity;
 use kiravale_ledger::{Ledger, LedgerOptions, Recovery, store_committee};
 use kiravale_proto::KeySuccession;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::key_file::write_key_file;
+use kiravale_types::key_file::{read_key_file, write_key_file};
 use kiravale_types::{Height, ValidatorIndex};
 use rayon::prelude::*;
 use tempfile::TempDir;
@@ -310,4 +310,44 @@ fn next_key_that_nobody_has_approved_is_never_used() {
         }
         Ok(())
     });
+}
+
+/// Without the later sets, the live key looks like that of `init --join`.
+#[test]
+fn key_of_the_genesis_set_as_next_key_never_destroys_the_live_key() {
+    let is_selected = |case: &Case| {
+        matches!(case.history, KeyHistory::Validator { rotation_count: 1.., is_unmoved: false })
+    };
+    for has_succession in [true, false] {
+        check_cases(is_selected, |case, CaseDirectory { root, consortium, key, .. }| {
+            let (path, key_directory) = (root.path(), root.path().join("keys"));
+            let [key_path, next_path] =
+                [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE].map(|it| path.join(it));
+            fs::create_dir(&key_directory)?;
+            fs::rename(&key_path, key_directory.join("target"))?;
+            let names = ["ledger/validator-sets.json", "vote-log/validator-sets.json"];
+            for name in names.into_iter().chain((!has_succession).then_some("key-succession")) {
+                _ = fs::remove_file(path.join(name));
+            }
+            let find_live_key = || {
+                read_files(&key_directory).into_keys().find(|path| {
+                    read_key_file(path).unwrap().get_public_key() == key.get_public_key()
+                })
+            };
+            // In the second attempt, the link leads to the file that the first has left.
+            for _ in 0..2 {
+                _ = [&key_path, &next_path].map(fs::remove_file);
+                std::os::unix::fs::symlink(find_live_key().unwrap(), &key_path)?;
+                write_key_file(&next_path, &consortium.validator_keys[1])?;
+                let result = load_keys(path);
+                ensure!(find_live_key().is_some(), "the live key is deleted");
+                // Without the sets and the secret, no file may prove the owner.
+                if has_succession && case.release > Release::Second && case.has_file(SECRET_FILE) {
+                    let is_used = result?.secret.get_public_key() == key.get_public_key();
+                    ensure!(is_used, "the live key is not in use");
+                }
+            }
+            Ok(())
+        });
+    }
 }
