@@ -53,3 +53,8 @@ debug builds, so the figures bound the cost and do not isolate it.
 | 60 updates through two gateways in turn | 1.8; 1.4; 1.8 | 21.7; 39.0; 28.4 |
 
 **Scripts.** Three reproductions of these bugs require the deleted order. Those of K964 and K980 now get the refusal of rule 3, and that of K982 the order of rule 1.
+The others of the reproductions about pipelines, results and waiting records pass; that of L14 was not run.
+
+**Seeds.** `mixed_pipelines.rs` passed 1,000 seeds. Two runs of 2,000 seeds of `pipeline_programs.rs` did not finish: each reached the test's timeout of 60 s, after 13 and 14 minutes with no false outcome, while the load average was above 400.
+At that load, 6 of 20 runs of its 8 default seeds timed out too, with 8 copies on 4 cores at a low priority. In five of them the test's own polling loop ran at most 18 times in 30 s, and calls without any predecessor were pending, which
+indicates starved processes. No stall of the client was found, but none is excluded. The test now prints a call that is pending after 30 s.
