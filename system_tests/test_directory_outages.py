@@ -196,9 +196,12 @@ def has_no_log_file(path: Path) -> bool:
     return not list(path.glob("*.log"))
 
 
-@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize(
+    ("stop_signal", "replaces_secret"),
+    [(signal.SIGTERM, False), (signal.SIGKILL, False), (signal.SIGTERM, True)],
+)
 def test_over_f_validators_that_restart_with_their_returned_logs_vote(
-    devnet: Devnet, stop_signal: signal.Signals
+    devnet: Devnet, stop_signal: signal.Signals, replaces_secret: bool
 ) -> None:
     for validator in AFFECTED:
         devnet.require_vote(validator)
@@ -217,6 +220,9 @@ def test_over_f_validators_that_restart_with_their_returned_logs_vote(
             process.wait(TIMEOUT_S)
     with ExitStack() as stack:
         for validator in AFFECTED:
+            if replaces_secret:
+                option = f"--data-directory={devnet.get_data_directory(validator)}"
+                devnet.run_command("kiravale", "replace-storage-secret", option)
             exchange_directory(devnet, validator, "vote-log", "substitute", "original")
             stack.enter_context(devnet.run_validator(validator))
 

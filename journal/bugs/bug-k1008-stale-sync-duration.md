@@ -8,6 +8,6 @@
 
 **Fix.** A sync counts as slow again only for the time since the previous one ended. The deferral lasts at most 3 s, which also covers disks that were slow and then recover.
 
-**Test.** `commits_resume_within_5_s_of_the_end_of_a_quorums_disk_stall`.
+**Test.** `one_stall_defers_no_measuring_sync` and `slow_syncs_defer_the_measuring_sync_for_a_limited_time`. A test in the load simulator also passed without the fix, in 24 variants, and is deleted.
 
 **Cost.** If syncs take over a second for good, a vote can again wait for a measuring sync. The tests of slow disks pass unchanged.

@@ -9,6 +9,7 @@ use kiravale_types::Header;
 use crate::DataDirectory;
 use crate::storage::damage_history::DamageReporter;
 use crate::storage::log_recovery::{has_earlier_start, is_current_log};
+use crate::storage::substitute_log::{is_substitute, update_links};
 
 /// Gives the stopped validator of `data_path` a random storage secret, rebuilds its indexes from the
 /// certified blocks, and returns the last of those. A start after an interruption completes the work.
@@ -50,6 +51,8 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
         is_log_converted = directory.replace_file_keys(&committee, key, next_key)?;
         Ok(is_log_converted)
     })?;
+    update_links(&Disk::default(), data_path, is_substitute(data_path)?)
+        .context("cannot renew the links to the converted vote log")?;
     let header = recover_ledger(key)?;
     ensure!(
         is_log_converted,

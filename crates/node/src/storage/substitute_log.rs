@@ -4,7 +4,7 @@
 //! read below the mount, so [`LINK_DIRECTORY`] has a hard link to each file of that log.
 //!
 //! That directory is updated or removed before a vote in another file is sent. So it holds the last vote, or
-//! a log that lacks its newest file and is therefore lost.
+//! a log that is lost, because it lacks its newest file or has a replaced secret.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};

@@ -73,21 +73,6 @@ fn backlog_of_a_disk_stall_commits_at_once() {
     assert!(latency_ms < 1000.0, "latency_ms is {latency_ms} after the stall");
 }
 
-/// K1008. One sync of every validator takes from 2 to 10 s, and one disk does not recover.
-#[test]
-fn commits_resume_within_5_s_of_the_end_of_a_quorums_disk_stall() {
-    for stalled_index in 0..4 {
-        let format_stall = |index| {
-            let target = format!("[\"validator:{index}\"]");
-            let delay_ms = if index == stalled_index { 20_000 } else { 4000 };
-            format_fault("slow_disk", &target, 2, 1) + &format!("fsync_delay_ms = {delay_ms}\n")
-        };
-        let faults = String::from_iter((0..4).map(format_stall));
-        let gap_s = run_phases((4, 1000), 4000, &[(45, 300)], &faults).total.max_commit_gap_s;
-        assert!((7.0..13.0).contains(&gap_s), "gap_s is {gap_s}, stalled_index is {stalled_index}");
-    }
-}
-
 /// K650. At 50 blocks per second, the sequencer's proposals and certificates alone would fill its uplink.
 #[test]
 fn control_messages_leave_room_for_batches_on_narrow_links() {

@@ -188,3 +188,35 @@ impl JobQueue {
         self.0.front().map_or(Duration::ZERO, |&(_, since)| now.saturating_sub(since))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many seconds after the last of `syncs`, each a start and an end in seconds, an optional
+    /// one may start while work is pending.
+    fn measure_deferral_s(syncs: [(u64, u64); 2]) -> u64 {
+        let mut meter = BacklogMeter { is_vote_expected: true, ..BacklogMeter::default() };
+        for (number, (start_s, _)) in (0..).zip(syncs) {
+            meter.start_job(Job::Sync(SyncTicket(number)), Duration::from_secs(start_s));
+        }
+        for (number, (_, end_s)) in (0..).zip(syncs) {
+            meter.finish_sync(SyncTicket(number), Duration::from_secs(end_s));
+        }
+        let is_permitted = |delay_s: &u64| {
+            meter.is_optional_sync_permitted(Duration::from_secs(syncs[1].1 + delay_s))
+        };
+        (0..).find(is_permitted).unwrap()
+    }
+
+    /// K1008.
+    #[test]
+    fn one_stall_defers_no_measuring_sync() {
+        assert_eq!(measure_deferral_s([(1, 9), (2, 9)]), 0);
+    }
+
+    #[test]
+    fn slow_syncs_defer_the_measuring_sync_for_a_limited_time() {
+        assert_eq!(measure_deferral_s([(1, 9), (9, 17)]), MAX_OPTIONAL_SYNC_DELAY.as_secs());
+    }
+}
