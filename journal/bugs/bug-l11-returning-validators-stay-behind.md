@@ -1,30 +1,60 @@
 # L11: returning validators stay behind under load (open)
 
-**The fix below is reverted,** and kept as [a patch](bug-l11-catch-up-under-load.patch). With it, `test_optimistic_mode_returns_on_a_link_with_three_times_the_load` passed once and failed once:
-BFT mode lasted over 60 s after the restart. That failure is not traced, and the fix is only its likeliest cause. The two expected failures in `catch_up/tests/pipelining.rs` are back.
+**Only K1000 and K1001 below are fixed.** The other fixes and their tests are in [a patch](bug-l11-catch-up-under-load.patch), and the results are those of the patch. With it, seed 5 of
+`relayed_chains_with_a_full_pipeline_cause_no_stall` waits 5.30 s instead of 4.15. No honest core downloads or changes its stage in that run, so the patch probably only shifts the colluders' timing.
+The wait contains two lost draws, as in K5. The same test passed with the patch on an earlier commit. The expected failures are in `catch_up/tests/pipelining.rs`.
 
 **Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 
-**Causes,** from a log of each chunk and range of that case on real processes. Each one showed only after the previous ones were fixed.
+## The root cause
 
-| Cause | Fix |
-|---|---|
-| A session ended at its target, and the next started only after the last import. One late chunk stopped the download after three ranges, however short | It waits for a higher target while any range is in flight, and allows eight ranges within the bytes of three full ones |
-| The window grew to 128 chunks while it was unused. The only source without a backlog then got all requests of a range, and took up to 9 s for them, while the link was idle | The window grows only while it is used. A source's backlog includes what its queued requests will take. While the window is mostly unused, a chunk is repeated after four times the fastest source's latency. A member of the group that exceeds its target latency is bypassed |
-| The lag of the imports stayed above the 2 s at which a validator subscribes | It also subscribes at twice that, once the lag has not fallen for 8 s |
-| After the subscription the download still pursued the head, with the third of the link that the live traffic leaves. It went on for 14 s after the validator was current | The core names a final target, which also limits the last range. The session ends if the core commits a range first |
-| Five lost batches stopped the build of the stored blocks, because fetches pause during a download | After the final target nothing is downloaded and fetches resume, while the head advances |
+A validator that had subscribed to batches received the same records up to three times: as live batches, as downloaded blocks and as answers to fetches.
+Each copy delayed the others, which caused the next download and the next fetch, so the state sustained itself.
 
-With only the first fix the case still failed: the validators caught up 4 s after the load's end.
+That is also why `test_optimistic_mode_returns_on_a_link_with_three_times_the_load` failed now and then, with and without the first attempt below. On a busy machine it failed 6 of 12 runs
+without that attempt and 7 of 12 with it. In a traced run, 4 MB arrived in time on the live path, 19 MB arrived there after another copy, and 17 MB of fetch answers were duplicates.
 
-A chunk whose receipt names a later validator set was logged as wrong. It still ends the use of that source for the session, but is now logged as what it is.
+| Cause | Fix | Test |
+|---|---|---|
+| A download pursued the head, although the later batches arrived anyway | Each download of a subscribed validator has a final height. The live path then gets twice its duration, and more while it gains (`chain/live_path.rs`) | `steady_lag_ends_with_a_subscription_a_final_download_and_fetches` |
+| Queued batches were fetched after 40 ms and downloaded after 300 ms | A *bypassed* validator fetches only below the newest held batch of a lane, until the lane and the head stand still | `queued_batches_after_a_download_are_neither_fetched_nor_downloaded` |
+| Late answers were requested again from three holders. With 31 validators they kept arriving for 20 s. An open view also ended the pause of fetches | A bypassed validator waits 1 s for an answer, uses a quarter of the fetch window, and keeps its pause | `lost_batch_after_a_download_is_fetched_at_once_and_repeated_slowly` |
+| One voter with a late head made all returning validators subscribe 12 s behind, which overloaded the voters | The recent heads of f + 1 of the q voters show that the ledger commits | `late_head_of_one_peer_causes_no_early_subscription` |
+| The lag of the imports stayed above the 2 s at which a validator subscribes | It also subscribes at twice that, once the lag has not fallen for 8 s | The first test |
 
-**Tests.** `steady_lag_ends_with_a_subscription_a_final_download_and_fetches`, the three in `catch_up/tests/pipelining.rs`, and three of `SourceSelector`.
+## The download
 
-The case passes in 3 of 3 runs on an idle machine, in which the catch-ups end 21 to 24 s after the return.
+| Cause | Fix | Test |
+|---|---|---|
+| The next session started only after the last import, and one late chunk stopped the download after three ranges | It waits for a higher target while any range is in flight, and allows eight short ranges | `catch_up/tests/pipelining.rs` |
+| Up to 128 requests queued for 10 s, mostly at the one source without a backlog | The requests in flight follow the arrivals of the last 2 s. A backlog includes what the queued requests will take | `the_requests_in_flight_follow_the_recent_arrivals`, `the_only_source_without_a_backlog_does_not_get_all_requests_of_a_range` |
+| Voters with full uplinks shrank the window to four chunks, and raised the hedge delay to 16 s | Neither happens while a quarter of the sources are fast | `slow_sources_beside_a_fast_one_change_neither_the_window_nor_the_hedge_delay` |
+| K1000: a source that hung and a group member that waited for it counted as f + 1 slow sources, so no request became overdue for 256 s | Shared requests are no sample of the link | `a_member_that_waits_for_a_hung_source_does_not_raise_the_hedge_delay`. It made `a_member_that_hangs_is_replaced_by_a_source` time out once |
+| K1001: after a set change no receipt verified in the client's set, so a chunk that is judged alone excluded its honest source | The receipt names the seal of the client's set. A source of release 0.4.0 is still dropped for the session | `a_client_in_the_previous_set_can_verify_each_chunk_of_that_set` |
+| Under half of the chunks were shared: ranges were short, and a refusal sent all members to the voters | Near the head a header waits for the window. A refused chunk is asked of the members that rank next | None of its own |
 
-**What remains.** Ten of 31 validators that return to links of 60 Mbit/s still catch up only after the load: in 100 s if that takes 55% of the links, and in 136 s at 70%. Commit gaps stay under 1.8 s.
-That was not traced, and has no expected failure, because the simulator has only a model of the download. The last phase needs spare bandwidth: a gap of 3 s takes 3 s × load / (link − load), and a lane stores 768 batches. If that takes over about 9 s, the validator unsubscribes and tries again.
-On processors that other work saturates, the download of that case was slower than the ledger's growth.
+## Attempts that failed
 
-**Cost.** Near the head, an overdue chunk is downloaded twice sooner. While the two validators were subscribed, the p99 of the case rose from 0.8 s to 1.9 s, because the voters then send them batches too.
+- The first fix gave only the download after a subscription a final height, and left the fetches alone. It was reverted after the failure above.
+- Final heights for all downloads, without the rules for fetches, failed that test in 21 of 24 runs: the earlier pause of 30 s had hidden the fetches.
+- Pausing all fetches while the head advances passed it in 24 of 24, but starved the fetches of batches that relays had dropped among 31 validators.
+- Postponing the newest batches' fetches by at most 1.2 s failed it in 2 of 18, because the queue was longer.
+
+## Results
+
+The system test passes 24 of 24 runs, six at a time on four processors, and optimistic mode returns after 10 to 16 s.
+
+The case of seven validators passed once with a debug build, in which the catch-ups took 31 and 38 s. It failed once on saturated processors: they took 66 and 80 s, and optimistic mode returned only after the load.
+
+**Ten of 31 validators are not solved.** On links of 60 Mbit/s, 21 validators carry about 900 records of 4,400 bytes per second, and `ten_return_under_load.toml` offers 650.
+We ran a debug build on virtual machines of 32 processors, whose steal time was 7 to 38% of their busy time:
+
+| Load after the return | Caught up under load, per run | Optimistic mode under load |
+|---|---|---|
+| 90 s | 9, 10 | In the second run, after 44 s. It switched twice more |
+| 50 s | 4, 10, 3 | In none |
+
+Commit gaps stayed under 3.1 s. A validator that fails needs a download and fetches beside its live traffic, which with the control traffic leaves it about 1 MB/s. After 10 s it unsubscribes and tries again.
+Ten subscriptions at once also overload the voters, which must then send 30 copies instead of 20, and goodput falls to about half for a few seconds.
+
+**Cost.** For 10 s after a download on congested links, a lost last batch of a lane delays this validator by up to 1 s more. The ledger commits without it meanwhile. Throughput at peak load was not measured again.

@@ -48,6 +48,8 @@ pub(super) struct Chunk {
 /// The result of [`Chunk::judge_source`].
 pub(super) enum ChunkVerdict {
     Certified,
+    /// The receipt's head names an unknown validator set, as that of release 0.4.0 does after a change.
+    Undecided,
     /// With evidence if the receipt proves its signer faulty.
     Wrong(Option<Box<Evidence>>),
 }
@@ -63,14 +65,19 @@ pub(super) fn get_recent_hash(head: &RecentHead) -> Digest {
 }
 
 impl ChunkContent {
-    /// Reads at most `count` entries from `start`, and fails if there is none.
+    /// Reads at most `count` entries from `start`, and fails if there is none. A client whose newest set is
+    /// `set_number` can verify no later head than that set's seal, so the receipt names that if it covers them.
     pub fn read(
         reader: &LedgerReader,
         start: Position,
         count: u64,
-        recent_head: Digest,
+        (set_number, recent_head): (u64, Digest),
     ) -> io::Result<Self> {
-        let head = reader.get_head().filter(|head| start.0 < head.header.entry_count);
+        let committee = reader.get_committee();
+        let next_set = committee.get_set_by_number(set_number.saturating_add(1));
+        let seal = next_set.and_then(Committee::get_opening_seal).map(|seal| seal.head.clone());
+        let seal = seal.filter(|head| start.0.saturating_add(count) <= head.header.entry_count);
+        let head = seal.or(reader.get_head()).filter(|head| start.0 < head.header.entry_count);
         let head = head.ok_or(io::ErrorKind::UnexpectedEof)?;
         let range = reader.read_range(start, count, MAX_CHUNK_BYTES, &head.header)?;
         let end = Position(start.0 + range.entries.len() as u64);
@@ -183,6 +190,7 @@ impl Chunk {
                 accusation,
                 self.recent_head.clone(),
             )))),
+            Verdict::Undecided(_) => ChunkVerdict::Undecided,
             _ => ChunkVerdict::Wrong(None),
         }
     }

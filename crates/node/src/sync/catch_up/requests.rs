@@ -66,6 +66,7 @@ pub(super) struct PendingRequest<'a> {
     request_id: u64,
     pub started_at: Instant,
     recent_head: RecentHead,
+    is_shared: bool,
 }
 
 impl Requester {
@@ -156,6 +157,13 @@ impl Requester {
         let requester = self.clone();
         let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
             ChunkVerdict::Certified => true,
+            // The set change that follows starts a new session, with all sources.
+            ChunkVerdict::Undecided => {
+                let source = chunk.source;
+                tracing::info!(%source, "a catch-up source names an unknown validator set");
+                requester.lock_selector().exclude_source(source);
+                false
+            }
             ChunkVerdict::Wrong(evidence) => {
                 requester.report_faulty_source(chunk.source, chunk.start, evidence);
                 false
@@ -254,11 +262,29 @@ impl Requester {
     }
 
     pub fn start_request(&self, source: ValidatorIndex) -> PendingRequest<'_> {
+        let request = self.create_request(source, false);
+        self.lock_selector().start_request(source, request.started_at);
+        request
+    }
+
+    /// Asks `peer`, a member of the group, for the shared chunk at `positions`.
+    pub async fn request_shared_chunk(
+        &self,
+        peer: ValidatorIndex,
+        positions: Range<Position>,
+    ) -> Option<Chunk> {
+        let request = self.create_request(peer, true);
+        self.lock_selector().start_shared_request(peer, request.started_at);
+        let chunk = request.receive_chunk(positions).await?;
+        self.lock_selector().record_shared_chunk(peer, request.started_at.elapsed());
+        Some(chunk)
+    }
+
+    fn create_request(&self, source: ValidatorIndex, is_shared: bool) -> PendingRequest<'_> {
         let (started_at, recent_head) = (Instant::now(), self.get_highest_head());
-        self.lock_selector().start_request(source, started_at);
         // A random id cannot match a late response to a request from before a restart.
         let request_id = rand::random();
-        PendingRequest { requester: self, source, request_id, started_at, recent_head }
+        PendingRequest { requester: self, source, request_id, started_at, recent_head, is_shared }
     }
 
     /// A follower uses no response once a later set is proven. Blocks of that set could verify under
@@ -294,12 +320,6 @@ impl PendingRequest<'_> {
         let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
         // A source that cuts its chunks short would multiply the round trips.
         chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)
-    }
-
-    pub async fn request_shared_chunk(self, positions: Range<Position>) -> Option<Chunk> {
-        let chunk = self.receive_chunk(positions).await?;
-        self.requester.lock_selector().record_shared_chunk(self.source, self.started_at.elapsed());
-        Some(chunk)
     }
 
     async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
@@ -347,7 +367,11 @@ impl PendingRequest<'_> {
 impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
         self.requester.receivers.lock().remove(&(self.source, self.request_id));
-        self.requester.lock_selector().end_request(self.source, self.started_at);
+        let end_request = match self.is_shared {
+            true => SourceSelector::end_shared_request,
+            false => SourceSelector::end_request,
+        };
+        end_request(&mut self.requester.lock_selector(), self.source, self.started_at);
         self.requester.request_ended.notify_one();
     }
 }

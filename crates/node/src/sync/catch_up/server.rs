@@ -170,7 +170,7 @@ impl Responder {
                     header.zip(self.reader.get_head()).ok_or(io::ErrorKind::UnexpectedEof)?;
                 let (Range { start, end }, header) = (header.get_positions(), header.into_header());
                 let chunk = (header.byte_count <= byte_count.min(CHUNK_BYTES) && start < end)
-                    .then(|| self.read_chunk(start, end.0 - start.0, recent_head));
+                    .then(|| self.read_chunk(start, end.0 - start.0, (set_number, recent_head)));
                 Ok(Response::Header { header: Box::new(header), chunk: chunk.transpose()?, head })
             }
             Query::Height => Ok(Response::Height(self.reader.get_stream_end().1)),
@@ -179,7 +179,7 @@ impl Responder {
                 self.reader.read_headers(start..end).map(Response::Ancestors)
             }
             Query::Chunk { start, count } => {
-                self.read_chunk(start, count, recent_head).map(Response::Chunk)
+                self.read_chunk(start, count, (set_number, recent_head)).map(Response::Chunk)
             }
         }
     }
@@ -188,9 +188,9 @@ impl Responder {
         &self,
         start: Position,
         count: u64,
-        recent_head: Digest,
+        (set_number, recent_head): (u64, Digest),
     ) -> io::Result<EncodedChunk> {
-        let content = ChunkContent::read(&self.reader, start, count, recent_head)?;
+        let content = ChunkContent::read(&self.reader, start, count, (set_number, recent_head))?;
         #[cfg(feature = "fault-injection")]
         let content = match self.faults.borrow().draw_catch_up_corruption() {
             true => content.falsify_entry(),

@@ -85,7 +85,7 @@ impl Requester {
         if self.lock_selector().is_late(peer, &peers) {
             return fetch_directly.await;
         }
-        let mut request = pin!(self.start_request(peer).request_shared_chunk(positions));
+        let mut request = pin!(self.request_shared_chunk(peer, positions));
         tokio::select! {
             chunk = &mut request => match chunk {
                 Some(chunk) => Ok(chunk),

@@ -46,6 +46,9 @@ pub(super) struct SourceSelector {
 struct SourceState {
     /// The start of each request in flight, the oldest first.
     start_times: Vec<Instant>,
+    /// The same for shared chunks. Those also wait for the peer's own sources, so their latency is no
+    /// sample of the local link: one source that hangs would raise it at every member of the group.
+    shared_start_times: Vec<Instant>,
     /// The latency of the last response, and its time.
     last_response: Option<(Duration, Instant)>,
     /// The latency of the last chunk, or the penalty of the last failure, and its time.
@@ -92,9 +95,9 @@ impl SourceSelector {
         self.excluded.contains(source)
     }
 
-    /// Returns whether `peer` is excluded, or has held a request for half of the hedge delay of `sources`.
+    /// Returns whether `peer` is excluded, or has held a shared request for half of the hedge delay of `sources`.
     pub fn is_late(&self, peer: ValidatorIndex, sources: &[ValidatorIndex]) -> bool {
-        let started_at = self.sources.get(&peer).and_then(|state| state.start_times.first());
+        let started_at = self.sources.get(&peer).and_then(|state| state.shared_start_times.first());
         let max_age = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR) / 2;
         self.is_excluded(peer) || started_at.is_some_and(|time| time.elapsed() > max_age)
     }
@@ -103,13 +106,13 @@ impl SourceSelector {
     pub fn record_shared_chunk(&mut self, peer: ValidatorIndex, latency: Duration) {
         if latency < MIN_TARGET_LATENCY {
             self.record_chunk(peer, latency);
-        } else {
-            self.record_response(peer, latency);
         }
     }
 
     pub fn is_window_full(&self) -> bool {
-        self.sources.values().map(|state| state.start_times.len()).sum::<usize>() >= self.window
+        let counts =
+            self.sources.values().map(|it| it.start_times.len() + it.shared_start_times.len());
+        counts.sum::<usize>() >= self.window
     }
 
     /// Returns the nominal length of the next range's chunks. On a slow link they are short, so that a
@@ -157,15 +160,21 @@ impl SourceSelector {
         self.sources.entry(source).or_default().start_times.push(started_at);
     }
 
+    pub fn start_shared_request(&mut self, peer: ValidatorIndex, started_at: Instant) {
+        self.sources.entry(peer).or_default().shared_start_times.push(started_at);
+    }
+
     /// The request may have been short or cancelled, so its age can only raise the estimate.
     pub fn end_request(&mut self, source: ValidatorIndex, started_at: Instant) {
         let state = self.sources.entry(source).or_default();
-        if let Some(index) = state.start_times.iter().position(|&time| time == started_at) {
-            state.start_times.remove(index);
-        }
+        remove_time(&mut state.start_times, started_at);
         if started_at.elapsed() > state.get_latency() {
             self.set_latency(source, started_at.elapsed());
         }
+    }
+
+    pub fn end_shared_request(&mut self, peer: ValidatorIndex, started_at: Instant) {
+        remove_time(&mut self.sources.entry(peer).or_default().shared_start_times, started_at);
     }
 
     /// Excludes `source` for this session, and makes it the last choice for [`SAMPLE_LIFETIME`].
@@ -231,6 +240,12 @@ impl SourceSelector {
 
     fn set_latency(&mut self, source: ValidatorIndex, latency: Duration) {
         self.sources.entry(source).or_default().sample = Some((latency, Instant::now()));
+    }
+}
+
+fn remove_time(times: &mut Vec<Instant>, time: Instant) {
+    if let Some(index) = times.iter().position(|&it| it == time) {
+        times.remove(index);
     }
 }
 
@@ -319,6 +334,15 @@ mod tests {
             (0..request_count).for_each(|_| selector.start_request(source, Instant::now()));
         }
         assert_eq!(selector.select_source([SOURCES[0], SOURCES[1]]), Some(SOURCES[1]));
+    }
+
+    #[test]
+    fn a_member_that_waits_for_a_hung_source_does_not_raise_the_hedge_delay() {
+        let (mut selector, started_at) = (SourceSelector::new(2), Instant::now() - MIN_TIMEOUT);
+        selector.start_request(SOURCES[0], started_at);
+        selector.start_shared_request(SOURCES[1], started_at);
+        selector.record_shared_chunk(SOURCES[1], MIN_TIMEOUT);
+        assert_eq!(selector.get_hedge_delay(&SOURCES, 4), MIN_TIMEOUT);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod certificate_gaps;
 mod frozen_format;
+mod later_sets;
 mod pipelining;
 mod sharing;
 
@@ -312,7 +313,8 @@ fn no_changed_byte_of_a_chunk_is_certified_or_convicts_its_source() {
     let (committee, options) = (&fixture.committee, LedgerOptions::default());
     let mut ledger = Ledger::open(directory.path(), committee.clone(), options).unwrap();
     commit_block(&fixture, &mut ledger, 3, 10);
-    let content = ChunkContent::read(&ledger.get_reader(), Position(1), 2, Digest::ZERO).unwrap();
+    let content =
+        ChunkContent::read(&ledger.get_reader(), Position(1), 2, (0, Digest::ZERO)).unwrap();
     let bytes = encode(&content.sign(committee.get_ledger_id(), &fixture.validator_keys[0]));
     let judge_bytes = |bytes: &[u8]| {
         let chunk = decode::<EncodedChunk>(bytes).ok()?;

@@ -42,12 +42,22 @@ async fn a_raised_target_is_downloaded_before_the_import_of_earlier_ranges() {
     let mut ledgers = [(); 2].map(|()| open_temporary_ledger(&fixture));
     let readers = [0, 1, 1, 1].map(|index| ledgers[index].0.get_reader());
     let network = connect_nodes(&fixture, readers, count_headers, false).await;
+    let mut first_import = None;
     for height in 1..=3 {
         commit_block(&fixture, &mut ledgers[0].0, 1, 10);
         let goal = CatchUpGoal { target_height: Height(height), sources: vec![SOURCES[0]] };
         network.nodes[3].1.send_replace(goal);
         wait_for_count(&HEADER_COUNT, height).await;
+        // The client has compared the first range with the target before it queues its import.
+        if height == 1 {
+            let (queue, deadline) =
+                (network.ledger_queue.clone(), std::time::Instant::now() + TEST_TIMEOUT);
+            first_import = tokio::task::spawn_blocking(move || queue.take_first(Some(deadline)))
+                .await
+                .unwrap();
+        }
     }
+    assert!(first_import.is_some());
 }
 
 async fn wait_for_count(counter: &AtomicU64, min_count: u64) {
