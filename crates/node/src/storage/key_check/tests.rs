@@ -351,3 +351,34 @@ fn key_of_the_genesis_set_as_next_key_never_destroys_the_live_key() {
         });
     }
 }
+
+/// K1011. Both consortia have the first key of validator 0, and the other one has rotated it.
+#[test]
+#[should_panic(expected = "the live key is deleted")]
+fn data_volume_of_another_consortium_never_destroys_the_live_key() {
+    let (own_set, own_root) = (TestConsortium::new(5, 1), TempDir::new().unwrap());
+    let [own_path, key_directory] = ["data", "keys"].map(|name| own_root.path().join(name));
+    let (key, target_path) = (&own_set.validator_keys[0], key_directory.join("target"));
+    let link_key = |path: &Path| {
+        fs::remove_file(path.join(DataDirectory::KEY_FILE)).unwrap();
+        std::os::unix::fs::symlink(&target_path, path.join(DataDirectory::KEY_FILE)).unwrap();
+    };
+    init_data_directory(&own_path, &own_set.genesis, key, &NodeConfig::default()).unwrap();
+    fs::create_dir(&key_directory).unwrap();
+    write_key_file(&target_path, key).unwrap();
+    link_key(&own_path);
+    load_keys(&own_path).unwrap();
+
+    let history = KeyHistory::Validator { rotation_count: 1, is_unmoved: true };
+    let lost_names = Vec::new();
+    let case = Case { release: Release::Current, history, has_random_secret: false, lost_names };
+    let other_root = case.create_directory().root;
+    // The editor lacks the live key, and so its signature of the next one.
+    fs::remove_file(other_root.path().join("key-succession")).unwrap();
+    link_key(other_root.path());
+    _ = load_keys(other_root.path());
+    let is_live_key = |path: PathBuf| {
+        read_key_file(&path).is_ok_and(|it| it.get_public_key() == key.get_public_key())
+    };
+    assert!(read_files(&key_directory).into_keys().any(is_live_key), "the live key is deleted");
+}
