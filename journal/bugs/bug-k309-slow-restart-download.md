@@ -45,3 +45,5 @@ The cost is up to 16 KiB from each owner for each connection, only while no quor
 **What remains.** A validator must download its gap before it votes, and that takes a time that grows with the gap. Connection, download and commit depend on each other,
 so some round trip and some gap exceed any limit. At 1 s and 1 MB they took 5.2 and 5.7 s, against 6.2 s before. That is too near the limit for a strict
 expected failure, so the test now has 1.2 s, at which two runs took 6.2 and 9.5 s. A first range of 1 MiB would pass it at 1 s, and would fail at a gap of 1.1 MB. With real TCP, slow start takes that round trip in any case.
+
+**A regression of the resend,** which CI found: a validator that was told of a connection to its own index sent its batches to itself, and four campaign tests failed. It now excludes itself.

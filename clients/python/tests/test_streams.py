@@ -387,6 +387,42 @@ def test_after_covers_the_content_of_a_call_whose_coroutine_has_not_run(
     asyncio.run(submit_records())
 
 
+def test_an_update_does_not_start_a_cancelled_call(devnet: Devnet) -> None:
+    """K1013."""
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            task = asyncio.ensure_future(client.submit_many([withdrawn, source]))
+            task.cancel()
+            await asyncio.wait([task])
+            await client.submit(update)
+            # It is a conflict if the cancelled record is in the ledger.
+            await client.submit(replace(withdrawn, payload=b"other"))
+
+    source, withdrawn = build_record(), build_record()
+    update = replace(build_record(StreamUpdate("cancelled", 0)), after=source.request_id)
+    asyncio.run(submit_records())
+
+
+def test_an_earlier_lazy_call_does_not_hide_the_last_call_of_its_id(devnet: Devnet) -> None:
+    """K1014."""
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            retry = client.submit(source)
+            with pytest.raises(ConflictError):
+                await client.submit_many(iter([replace(source, payload=b"changed")]))
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(update)
+            await retry
+
+    source = build_record()
+    update = replace(build_record(StreamUpdate("hidden", 0)), after=source.request_id)
+    asyncio.run(submit_records())
+
+
 def test_a_stalled_batch_with_an_after_does_not_queue_all_its_records(devnet: Devnet) -> None:
     """K998. About 64 of them precede the independent record."""
 

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import inspect
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from datetime import datetime
 from typing import Any, Self, TypeVar
 from uuid import UUID
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from kiravale._arguments import check_iterable
 from kiravale._callbacks import CallbackRunner
@@ -46,8 +47,9 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
-        #: Starts the last call of each id without streams. Only its coroutine keeps an entry.
-        self._lazy_calls = WeakValueDictionary[UUID, Callable[[], object]]()
+        #: The coroutine of the last call of each id without streams, and what starts that call.
+        self._lazy_calls = WeakValueDictionary[UUID, Coroutine[Any, Any, Any]]()
+        self._lazy_starts = WeakKeyDictionary[Coroutine[Any, Any, Any], Callable[[], object]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -215,26 +217,29 @@ class AsyncClient:
             if not isinstance(records, Collection):
                 records = check_iterable("records", records)
             valid_records = [it for it in records if isinstance(it, Record)]
+            request_ids = [it.request_id for it in valid_records if isinstance(it.request_id, UUID)]
+            self._start_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
             if is_eager or any(it.streams for it in valid_records):
-                self._start_named_calls(valid_records)
                 start_once()
-            else:
-                for record in valid_records:
-                    if isinstance(record.request_id, UUID):
-                        self._lazy_calls[record.request_id] = start_once
+                return run_call()
         except Exception as error:
             return raise_error(error)
-        return run_call()
+        coroutine = run_call()
+        self._lazy_starts[coroutine] = start_once
+        self._lazy_calls.update(dict.fromkeys(request_ids, coroutine))
+        return coroutine
 
-    def _start_named_calls(self, records: list[Record]) -> None:
-        """An update needs the content of the earlier call in its `after`, so that starts first."""
-        for record in records:
-            if record.streams and isinstance(record.after, UUID):
-                start_call = self._lazy_calls.pop(record.after, None)
+    def _start_lazy_calls(self, request_ids: Iterable[object]) -> None:
+        """Starts the earlier calls of `request_ids`, unless they were cancelled.
+
+        The calls of one id must start in their order, and before an update that names that id.
+        """
+        for request_id in request_ids:
+            call = self._lazy_calls.pop(request_id, None) if isinstance(request_id, UUID) else None
+            if call and inspect.getcoroutinestate(call) == inspect.CORO_CREATED:
                 # The coroutine of that call raises the same error.
                 with contextlib.suppress(Exception):
-                    if start_call:
-                        start_call()
+                    self._lazy_starts[call]()
 
     def _queue_record(
         self, record: Record

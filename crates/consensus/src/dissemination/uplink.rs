@@ -135,7 +135,9 @@ impl Uplink {
         peer: ValidatorIndex,
     ) {
         let other_count = env.peers.get_healthy().iter().filter(|&it| it != peer).count();
-        if other_count < env.get_committee().get_quorum() && !env.peers.is_far_behind(peer) {
+        let is_needed =
+            peer != env.config.own_index && other_count < env.get_committee().get_quorum();
+        if is_needed && !env.peers.is_far_behind(peer) {
             self.resend_own_batches(env, lanes, peer, Duration::ZERO, MAX_RESENT_BATCH_BYTES);
         }
     }
