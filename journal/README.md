@@ -170,3 +170,4 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Client tests that release 0.4.0 deleted or loosened](restored-client-tests.md)
 - [Review of the tests that changed after release 0.4.0](review-of-changed-tests-0.5.md)
 - [Review of the promises of release 0.4.0 in 0.5.0](review-of-the-promises-0.5.md)
+- [Checks of the stall fixes](checks-of-the-stall-fixes.md)
