@@ -8,7 +8,7 @@ Commits stopped until they followed the runbook. No vote was repeated.
 **Cause.** Only the log's thread renews the links, and `rewrite_log` writes a new file without it. A change of the secret writes no end-of-file record into the previous file, so the stale links look like a whole log.
 Only the MAC refuses them.
 
-**Fix.** The command renews the links once it has converted the log.
+**Fix.** The command renews the links once it has converted the log. A first version did so for a replica too, and failed for a restored one, which has no `vote-log/`. CI found that.
 
 **Test.** The case with `replaces_secret` of `test_over_f_validators_that_restart_with_their_returned_logs_vote`.
 

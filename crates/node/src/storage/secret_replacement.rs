@@ -51,8 +51,11 @@ pub fn replace_storage_secret(data_path: &Path) -> Result<Header> {
         is_log_converted = directory.replace_file_keys(&committee, key, next_key)?;
         Ok(is_log_converted)
     })?;
-    update_links(&Disk::default(), data_path, is_substitute(data_path)?)
-        .context("cannot renew the links to the converted vote log")?;
+    // A replica has no votes, and may lack `vote-log/`.
+    if !directory.config.is_replica {
+        update_links(&Disk::default(), data_path, is_substitute(data_path)?)
+            .context("cannot renew the links to the converted vote log")?;
+    }
     let header = recover_ledger(key)?;
     ensure!(
         is_log_converted,
