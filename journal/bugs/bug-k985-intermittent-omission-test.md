@@ -20,3 +20,4 @@ served their connections, which let the 5 s for authentication pass. It now star
   They now count those to the home validator, and fail on any refusal or failed stream that could make the client leave it.
 - `a_server_without_a_lease_serves_only_its_status_set_changes_and_validators` expected the lease's error as a stream's second item. A commit's notification can follow the first range, which repeats its head.
   The test now skips ranges without entries.
+- The black-box self-test altered the payload of the last entry read, and raised `KeyError` if that entry had none. It now selects a read that has a payload.

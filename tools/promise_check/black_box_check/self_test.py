@@ -239,7 +239,8 @@ def skip_subscribed_position(history: History) -> None:
 
 @expect_violations("served_history", "read_receipt")
 def alter_served_payload(history: History) -> None:
-    flip_payload_bit(find_call(history, "entry")["body"]["entry"], 0)
+    call = find_call(history, "entry", lambda body: body["entry"]["request"].get("payload_base64"))
+    flip_payload_bit(call["body"]["entry"], 0)
 
 
 @expect_violations("retry_outcome")
