@@ -43,7 +43,15 @@ def check_mode_switches(
                 earlier = [
                     it for it in convictions if it.height <= height and it.key in validators.keys
                 ]
-                _verify_seal(validators, ledger, header, request.payload, rejoin_heights, earlier)
+                _verify_seal(
+                    validators,
+                    ledger,
+                    header,
+                    request.payload,
+                    heights[SET_CHANGE],
+                    rejoin_heights,
+                    earlier,
+                )
             elif request.kind == REJOIN:
                 rejoin_heights[request.client] = height
         except FormatError as error:
@@ -117,6 +125,7 @@ def _verify_seal(
     ledger: Ledger,
     header: Header,
     payload: bytes,
+    set_change_heights: set[int],
     rejoin_heights: dict[bytes, int],
     convictions: list[Conviction],
 ) -> None:
@@ -137,7 +146,9 @@ def _verify_seal(
         subject = f"the Match of validator {signer}"
         if not ledger.has_header(height, head):
             raise FormatError(f"{subject} names a head at height {height} that is not committed")
-        if not epoch == ledger.headers[height].epoch == header.epoch:
+        # A set change opens the next BFT epoch, whose seal may be the next block.
+        head_epoch = ledger.headers[height].epoch + 2 * (height in set_change_heights)
+        if not epoch == head_epoch == header.epoch:
             raise FormatError(f"{subject} is not of epoch {header.epoch}")
         if height < rejoin_heights.get(validators.keys[signer], 0):
             raise FormatError(f"{subject} at height {height} precedes its Rejoin")

@@ -18,7 +18,9 @@ from recording import (
     Recording,
     certify_header,
     compute_path,
+    get_ledger_time,
     sign_request,
+    sign_statement,
 )
 
 NEW_KEY, OTHER_KEY = SigningKey(b"n" * 32), SigningKey(b"o" * 32)
@@ -83,6 +85,26 @@ def test_new_set_starts_two_epochs_later(
 ) -> None:
     rotated.append_block([], 5, epoch)
     assert find_violations() == (set() if epoch == 2 else {Promise.APPROVED_SET})
+
+
+@pytest.mark.parametrize(
+    ("head_index", "expected"), [(-1, set()), (-2, {Promise.MATCH_BEFORE_RETURN})]
+)
+def test_match_may_name_the_set_change_but_no_earlier_block(
+    rotated: Recording, find_violations: FindViolations, head_index: int, expected: set[Promise]
+) -> None:
+    head = rotated.headers[head_index]
+    body = struct.pack(
+        "<QQ32sQ?I", 2, head.height, head.compute_hash(), get_ledger_time(5), True, 0
+    )
+    matches = b"".join(
+        body + sign_statement("kiravale/match/v1", body, signer, rotated.validator_keys)
+        for signer in range(4)
+    )
+    payload = struct.pack("<H48sI", 0, b"", 4) + matches
+    seal = sign_request(401, payload, key=VALIDATOR_KEYS[1], kind=formats.SEAL)
+    rotated.append_block([seal], 6, epoch=2)
+    assert find_violations() == expected
 
 
 @pytest.mark.parametrize(
