@@ -14,4 +14,5 @@ warm-up of 10 s. But the queue of a full link is steady too, so the rule also ac
 `relayed_chains_with_a_full_pipeline_cause_no_stall` then delayed a request by 5.3 s, against 1.6 s with neither and 2.7 s with this rule alone. That test varies much between seeds, so the harm is not proven. We removed the
 rule, because it gains 0.3 s of latency for a few seconds. Round trips alone cannot tell a longer route from a standing queue.
 
-**Test.** `rotation_8_and_10_s_after_a_delay_rise_stays_within_nine_link_delays` is the expected failure. It measures 900 ms.
+**Tests.** `voter_rotation_8_s_after_a_delay_rise_stays_within_nine_link_delays` and its counterpart for the sequencer are the expected failures. They were one test with the cases at 10 s, which
+therefore never ran. Those are now `rotation_10_s_after_a_delay_rise_stays_within_nine_link_delays`, which passes.

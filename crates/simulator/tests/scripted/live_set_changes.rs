@@ -119,19 +119,36 @@ fn rotation_loses_no_request_and_costs_no_timeout() {
     }
 }
 
-/// K892. The latency is measured in steps of 20 ms, which the limit allows once.
+/// The latency is measured in steps of 20 ms, which the limit allows once.
+fn assert_rotation_within_nine_link_delays(warm_up_ms: u64, role: usize) {
+    run_after_delay_rise(4, warm_up_ms, |script| {
+        let node = script.assign_roles()[role];
+        let action = script.prepare_rotation(node);
+        let latency = change_set_under_load(script, &[0, 1, 2, 3], action)?;
+        let limit = 9 * LINK_DELAY + Duration::from_millis(20);
+        assert!(latency <= limit, "the highest latency is {latency:?}");
+        Ok(())
+    });
+}
+
+/// K892.
 #[test]
 #[should_panic(expected = "the highest latency is")]
-fn rotation_8_and_10_s_after_a_delay_rise_stays_within_nine_link_delays() {
-    for (warm_up_ms, role) in [(8000, 0), (8000, 3), (10_000, 0), (10_000, 3)] {
-        run_after_delay_rise(4, warm_up_ms, |script| {
-            let node = script.assign_roles()[role];
-            let action = script.prepare_rotation(node);
-            let latency = change_set_under_load(script, &[0, 1, 2, 3], action)?;
-            let limit = 9 * LINK_DELAY + Duration::from_millis(20);
-            assert!(latency <= limit, "the highest latency is {latency:?}");
-            Ok(())
-        });
+fn voter_rotation_8_s_after_a_delay_rise_stays_within_nine_link_delays() {
+    assert_rotation_within_nine_link_delays(8000, 0);
+}
+
+/// K892.
+#[test]
+#[should_panic(expected = "the highest latency is")]
+fn sequencer_rotation_8_s_after_a_delay_rise_stays_within_nine_link_delays() {
+    assert_rotation_within_nine_link_delays(8000, 3);
+}
+
+#[test]
+fn rotation_10_s_after_a_delay_rise_stays_within_nine_link_delays() {
+    for role in [0, 3] {
+        assert_rotation_within_nine_link_delays(10_000, role);
     }
 }
 
