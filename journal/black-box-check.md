@@ -37,3 +37,12 @@ The first run on the newer product failed in three ways. Each is a documented ch
 It found 65 of 66 planted violations in the first passing history. `stall_application` lengthened one call, and the check excuses the time before a pause of the ledger, which that
 history had near its end. Lengthening every twentieth call was found in that history, but a model-made review judged it looser. It now lengthens only the call that ends the longest time
 without a pause. The check itself is unchanged.
+
+## Two false violations
+
+A model-made test traced both to the checker.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 44003 | One in 256 rejections with a short lifetime has the marker of a content tag by chance. [formats.md](../docs/formats.md) counts a tag only 320 s before the expiry | The checker applies that rule too |
+| 44002 | A power loss removed a `next-validator.key` that the check had not synced, so that validator could not vote | Every rotation syncs it, as one of them already did |

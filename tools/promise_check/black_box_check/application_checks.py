@@ -24,6 +24,7 @@ ENCRYPTED_PREFIX = b"KVCRYPT\1"
 HEADER_BYTES, SLOT_BYTES, TAG_BYTES = 45, 84, 16
 KEY_REPLACEMENT_LIMIT_S = 10
 CONTENT_TAG_MASK = 0x3FF << 8
+MIN_TAGGED_LEAD_MS = 320_000
 # The 10 s of K540, and the failover from a validator that is still faulty.
 OUTCOME_LIMIT_S = 15
 GATEWAY_STATUSES = {
@@ -189,7 +190,11 @@ class ApplicationChecker:
             == HEADER_BYTES + SLOT_BYTES * len(names) + len(plaintext) + TAG_BYTES
         )
         if self.history.is_rejection(position):
-            return has_length and self.matches_content_tag(envelope, member, names, plaintext)
+            lead_ms = envelope["expires_at"] - self.history.entries[position]["timestamp"]
+            return has_length and (
+                lead_ms < MIN_TAGGED_LEAD_MS
+                or self.matches_content_tag(envelope, member, names, plaintext)
+            )
         return has_length and self.decrypt_entry(position) == dict.fromkeys(names, plaintext)
 
     def matches_content_tag(

@@ -5,6 +5,7 @@ process.
 import ctypes
 import json
 import os
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterable, Sequence
@@ -174,6 +175,13 @@ class Cluster:
         host_commands += [f"route add default via {ROUTER_ADDRESS} dev eth0 onlink src {address}"]
         run_command(host.build_command("ip", "-batch", "-"), host_commands)
         return host
+
+    def install_next_key(self, host: Host) -> None:
+        """Copy the generated key to `next-validator.key`, so that it survives a power loss."""
+        path = host.data_directory / "next-validator.key"
+        shutil.copy(self.get_key_path(host), path)
+        if self.file_system == "ext4":
+            run_command(["sync", path, host.data_directory])
 
     def get_key_path(self, host: Host) -> Path:
         return self.directory / f"{host.name}-{len(host.pinned_keys)}.key"

@@ -416,7 +416,7 @@ class FaultInjector:
             keys = await asyncio.to_thread(self.cluster.generate_validator_key, host)
             arguments = decode_hex(keys["public_key"] + keys["vrf_key"])
         if action == Action.ROTATE_VALIDATOR_KEY:
-            shutil.copy(self.cluster.get_key_path(host), host.data_directory / "next-validator.key")
+            self.cluster.install_next_key(host)
         elif action == Action.ADD_VALIDATOR:
             addresses = b"".join(
                 encode_string(f"{host.address}:{port}") for port in (PEER_PORT, API_PORT)

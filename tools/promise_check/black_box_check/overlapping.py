@@ -909,7 +909,7 @@ class OverlappingFaults:
         host = self.rotating_host = self.random.choice(hosts)
         if not (host.data_directory / "next-validator.key").exists():
             keys = self.cluster.generate_validator_key(host)
-            shutil.copy(self.cluster.get_key_path(host), host.data_directory / "next-validator.key")
+            self.cluster.install_next_key(host)
             await self.pass_proposal(
                 Action.ROTATE_VALIDATOR_KEY,
                 host.name,
@@ -953,13 +953,7 @@ class OverlappingFaults:
                     self.provide_next_key(host, self.random.uniform(0, max_key_delay_s))
                 )
             else:
-                shutil.copy(
-                    self.cluster.get_key_path(host), host.data_directory / "next-validator.key"
-                )
-                if self.cluster.file_system == "ext4":
-                    run_command(
-                        ["sync", host.data_directory / "next-validator.key", host.data_directory]
-                    )
+                self.cluster.install_next_key(host)
             proposals.append(
                 self.pass_proposal(
                     Action.ROTATE_VALIDATOR_KEY,
