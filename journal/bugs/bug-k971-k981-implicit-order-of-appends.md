@@ -57,4 +57,4 @@ The others of the reproductions about pipelines, results and waiting records pas
 
 **Seeds.** `mixed_pipelines.rs` passed 1,000 seeds. Two runs of 2,000 seeds of `pipeline_programs.rs` did not finish: each reached the test's timeout of 60 s, after 13 and 14 minutes with no false outcome, while the load average was above 400.
 At that load, 6 of 20 runs of its 8 default seeds timed out too, with 8 copies on 4 cores at a low priority. In five of them the test's own polling loop ran at most 18 times in 30 s, and calls without any predecessor were pending, which
-indicates starved processes. No stall of the client was found, but none is excluded. The test now prints a call that is pending after 30 s.
+indicates starved processes. A third run, at normal priority and a load average of 100 to 200, passed all 2,000 seeds in 28 minutes. The test prints a call that is pending after 30 s.

@@ -30,6 +30,28 @@ fn start_waits_for_a_quorum_of_answers_with_its_own_nonce() {
     });
 }
 
+/// D3: with four validators, the wait for 2f holders of the log identity would hide a missing answer.
+#[test]
+fn start_among_five_validators_casts_no_vote_with_two_answers() {
+    let edit_settings = |settings: &mut Settings| settings.parameters.pin_bft_mode = true;
+    run_with_settings(5, edit_settings, |script| {
+        let (a, peers) = (0, [1, 2, 3, 4]);
+        script.hold_packets(|packet| is_answer(packet) && packet.source > 2);
+        script.restart_after_power_loss(&[a], Duration::ZERO)?;
+        let last_vote = script.find_last_vote(a, VoteKind::Notarize);
+        script.run_for(Duration::from_secs(2))?;
+        script.require_progress(&peers)?;
+        assert_eq!(script.find_last_vote(a, VoteKind::Notarize), last_vote);
+
+        script.deliver_all();
+        script.release_packets(|_| true);
+        script.wait_for_phase(a, Phase::Voting)?;
+        script.require_progress(&peers)?;
+        assert_ne!(script.find_last_vote(a, VoteKind::Notarize), last_vote);
+        Ok(())
+    });
+}
+
 /// D3: every ledger loses its blocks. `a` was down while they committed, so its log lacks them too.
 #[test]
 fn start_waits_for_the_blocks_in_the_own_and_the_answering_vote_logs() {
