@@ -1,5 +1,6 @@
 """Rotations that a validator misses, or whose key file it cannot replace."""
 
+import os
 import shutil
 from contextlib import ExitStack
 from pathlib import Path
@@ -58,9 +59,27 @@ def test_a_linked_key_stays_off_the_data_volume(
     key_path.symlink_to(key_path.rename(key_directory / "first.key"))
     with new_devnet.run_validator(3):
         rotate_key(new_devnet, 3, key_directory / "second.key" if is_next_key_linked else None)
-    assert list(key_directory.iterdir()) == [key_path.resolve()]
+    assert set(key_directory.iterdir()) == {key_path.resolve(), key_directory / "ledger-id"}
     assert key_path.read_text() != old_key
     assert not key_path.with_name("next-validator.key").exists()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a key to another user")
+def test_a_rotation_keeps_another_users_key_without_a_ledger_id(new_devnet: Devnet) -> None:
+    key_path = new_devnet.stop_devnet_validator(3) / "validator.key"
+    key_directory = new_devnet.working_directory / "secrets"
+    key_directory.mkdir()
+    old_key = key_path.read_text()
+    key_path.symlink_to(key_path.rename(key_directory / "first.key"))
+    os.chown(key_path, 54321, os.getegid())
+    key_path.chmod(0o440)
+    # The namespace does not map the owner, so the validator cannot create a hard link to the key.
+    with new_devnet.run_validator(3, ("unshare", "--map-root-user")):
+        new_devnet.wait_until_voting(3)
+        (key_directory / "ledger-id").unlink()
+        rotate_key(new_devnet, 3)
+    assert key_path.read_text() != old_key
+    assert [path.read_text() for path in key_directory.glob("replaced-*.key")] == [old_key]
 
 
 def test_a_rotated_key_survives_the_loss_of_a_linked_tmpfs(new_devnet: Devnet) -> None:

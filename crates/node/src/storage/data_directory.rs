@@ -22,6 +22,7 @@ use crate::NodeConfig;
 use crate::storage::directory_guard::{DirectoryGuard, compute_mount_id};
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_check::{OWNER_FILE, check_retired_key, is_rotation_proven};
+use crate::storage::key_directory::bind_key_directory;
 use crate::storage::key_replacement::move_next_key;
 use crate::storage::log_recovery::{
     UPGRADE_FILE, create_log, replace_empty_log_key, replace_log_key,
@@ -179,6 +180,7 @@ pub(crate) fn create_data_directory(
         write_layout_version(&marker_path)?;
         File::open(path)?.sync_all()?;
         placement.store_key(path)?;
+        bind_key_directory(&path.join(DataDirectory::KEY_FILE), committee.get_ledger_id());
         write_new_file(&path.join(DataDirectory::GENESIS_FILE), &genesis.to_json())?;
         write_new_file(&path.join(DataDirectory::CONFIG_FILE), &config.to_toml())?;
         write_new_file(&path.join(OWNER_FILE), &format!("{public_key}\n"))?;
@@ -389,13 +391,17 @@ impl DataDirectory {
         Ok(OwnKeys { secret: next_key, storage })
     }
 
-    /// Records the key of `validator.key` as the owner, if that is `key`. A failure only weakens a check.
+    /// Records the key of `validator.key` as the owner, and this ledger as that key's, if it is `key`.
+    /// A failure only weakens a check.
     pub(crate) fn record_owner(&self, disk: &Disk, key: &SecretKey) {
         let public_key = key.get_public_key();
-        let stored_key = read_key_file(&self.path.join(Self::KEY_FILE));
-        if stored_key.is_ok_and(|it| it.get_public_key() == public_key)
-            && let Err(error) =
-                self.guard.hint_files.store_file(disk, OWNER_FILE, format!("{public_key}\n"))
+        let key_path = self.path.join(Self::KEY_FILE);
+        if !read_key_file(&key_path).is_ok_and(|it| it.get_public_key() == public_key) {
+            return;
+        }
+        bind_key_directory(&key_path, &self.genesis.compute_ledger_id());
+        if let Err(error) =
+            self.guard.hint_files.store_file(disk, OWNER_FILE, format!("{public_key}\n"))
         {
             tracing::warn!(%error, "cannot write {OWNER_FILE}");
         }

@@ -20,12 +20,15 @@ use tokio::time::sleep;
 use crate::DataDirectory;
 use crate::storage::data_directory::read_next_key;
 use crate::storage::key_check::check_retired_key;
+use crate::storage::key_directory::is_key_of_ledger;
 use crate::storage::volumes::is_volatile;
 
 const SUCCESSION_FILE: &str = "key-succession";
 const MAX_SUCCESSION_BYTES: u64 = 4096;
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+const KEPT_KEY_WARNING: &str = "keeping the replaced key, because no known validator set has it, \
+    or no ledger-id beside it names this ledger; delete it once the validator votes";
 
 /// Returns no rotation if the file is missing or invalid. Callers of the API verify the signatures.
 pub(crate) fn load_key_succession(data_directory: &Path) -> KeySuccession {
@@ -55,8 +58,12 @@ pub(crate) fn move_next_key(
     }
     let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
         .map(|name| data_directory.join(name));
-    keep_unknown_key(&key_path, committee)?;
-    replace_key_file(&key_path, &next_path)?;
+    replace_key_file(&key_path, &next_path, |target_path| {
+        // An editor can delete the later sets, or provide those of another consortium.
+        let is_known = committee.find_member(&read_public_key(target_path)?).is_some();
+        let ledger_id = committee.get_ledger_id();
+        Ok(is_known && (target_path == key_path || is_key_of_ledger(target_path, ledger_id)))
+    })?;
     tracing::info!("rotated the validator key");
     Ok(())
 }
@@ -129,40 +136,62 @@ fn read_succession_file(path: &Path) -> Result<KeySuccession> {
     Ok(if bytes.is_empty() { KeySuccession::default() } else { decode(&bytes)? })
 }
 
-/// Durably gives the key file a second name beside its target, unless a known set has its key. An editor can
-/// delete the later sets, in which that key is current.
-fn keep_unknown_key(key_path: &Path, committee: &Committee) -> io::Result<()> {
-    let target_path = key_path.canonicalize()?;
-    let read_public_key =
-        |path: &Path| read_key_file(path).map(|key| key.get_public_key()).map_err(io::Error::other);
-    let public_key = read_public_key(&target_path)?;
-    if committee.find_member(&public_key).is_some() {
-        return Ok(());
-    }
+fn read_public_key(path: &Path) -> io::Result<PublicKey> {
+    Ok(read_key_file(path)?.get_public_key())
+}
+
+/// Durably gives the key file `target_path` a second name in its directory.
+fn keep_key_file(target_path: &Path) -> io::Result<()> {
+    let public_key = read_public_key(target_path)?;
     let path = target_path.with_file_name(format!("replaced-{public_key}.key"));
-    match fs::hard_link(&target_path, &path) {
+    match fs::hard_link(target_path, &path) {
         // An interrupted move has created it.
         Err(_) if path != target_path && read_public_key(&path).ok() == Some(public_key) => {}
+        // Linux links no file that belongs to another user and is read-only. For a mount the error is
+        // `EXDEV`, so no copy reaches another volume.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            copy_key_file(target_path, &path)?.persist_noclobber(&path)?;
+        }
         result => result?,
     }
-    tracing::warn!(?path, "keeping a replaced key that no known validator set has");
+    tracing::warn!(?path, "{KEPT_KEY_WARNING}");
     sync_parent(&path)
 }
 
-/// Makes `key_path` name the key of `next_path`, and deletes the old key. If `key_path` is a symbolic
-/// link, it remains one, so that the key stays off the data volume. The caller syncs the directory of
-/// both paths.
-fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
+/// Returns a synced, private copy of `source_path` in the directory of `target_path`.
+fn copy_key_file(source_path: &Path, target_path: &Path) -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(target_path.with_file_name("."))?;
+    io::copy(&mut File::open(source_path)?, &mut file)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+/// Makes `key_path` name the key of `next_path`. If `key_path` is a symbolic link, it remains one, so that
+/// the key stays off the data volume. The old key is deleted only if `is_deletable` accepts its file, which
+/// is `key_path` or that link's target. The caller syncs the directory of both paths.
+fn replace_key_file(
+    key_path: &Path,
+    next_path: &Path,
+    is_deletable: impl FnOnce(&Path) -> io::Result<bool>,
+) -> io::Result<()> {
     Disk::default().sync_foreign_file(next_path)?;
     if !key_path.is_symlink() {
+        if !is_deletable(key_path)? {
+            keep_key_file(key_path)?;
+        }
         return fs::rename(next_path, key_path);
     }
     let target_path = key_path.canonicalize()?;
+    let is_deletable = is_deletable(&target_path)?;
     if next_path.is_symlink() {
         fs::rename(next_path, key_path)?;
         // A power loss must not restore the link to a deleted file.
         sync_parent(key_path)?;
-        if let Err(error) = fs::remove_file(&target_path).and_then(|()| sync_parent(&target_path)) {
+        if !is_deletable {
+            tracing::warn!(path = ?target_path, "{KEPT_KEY_WARNING}");
+        } else if let Err(error) =
+            fs::remove_file(&target_path).and_then(|()| sync_parent(&target_path))
+        {
             tracing::warn!(%error, path = ?target_path, "cannot delete the retired validator key");
         }
         return Ok(());
@@ -170,11 +199,11 @@ fn replace_key_file(key_path: &Path, next_path: &Path) -> io::Result<()> {
     if is_volatile(&target_path)? && !is_volatile(next_path)? {
         return Err(io::Error::other(format!("a reboot would lose a key in {target_path:?}")));
     }
+    if !is_deletable {
+        keep_key_file(&target_path)?;
+    }
     // The target is normally on another file system, which a rename cannot reach.
-    let mut file = NamedTempFile::new_in(target_path.with_file_name("."))?;
-    io::copy(&mut File::open(next_path)?, &mut file)?;
-    file.as_file().sync_all()?;
-    file.persist(&target_path)?;
+    copy_key_file(next_path, &target_path)?.persist(&target_path)?;
     sync_parent(&target_path)?;
     if let Err(error) = fs::remove_file(next_path) {
         tracing::warn!(%error, path = ?next_path, "cannot delete a copy of the validator key");
@@ -237,11 +266,11 @@ mod tests {
                 });
                 let path = next_path.canonicalize().unwrap();
                 let fault = FileFault { path, operation, call_indexes: 0..u64::MAX }.inject_fault();
-                let result = replace_key_file(&key_path, &next_path);
+                let result = replace_key_file(&key_path, &next_path, |_| Ok(true));
                 assert!(result.is_err(), "{operation:?} failed, with links {linked_names:?}");
                 assert_eq!(fs::read(&key_path).unwrap(), b"old");
                 drop(fault);
-                replace_key_file(&key_path, &next_path).unwrap();
+                replace_key_file(&key_path, &next_path, |_| Ok(true)).unwrap();
                 assert_eq!(fs::read(&key_path).unwrap(), b"next");
             }
         }

@@ -7,6 +7,7 @@ pub mod directory_lock;
 pub mod hint_files;
 pub mod identity_files;
 pub mod key_check;
+pub mod key_directory;
 pub mod key_replacement;
 pub mod last_vote_log;
 pub mod ledger_thread;

@@ -18,7 +18,7 @@ use super::*;
 use crate::storage::data_directory::OwnKeys;
 use crate::storage::key_replacement::store_key_succession;
 use crate::storage::log_recovery::replace_empty_log_key;
-use crate::{NodeConfig, init_data_directory};
+use crate::{KeyPlacement, NodeConfig, init_data_directory};
 
 const LEDGER: &str = DataDirectory::LEDGER_DIRECTORY;
 const VOTE_LOG: &str = DataDirectory::VOTE_LOG_DIRECTORY;
@@ -329,11 +329,7 @@ fn key_of_the_genesis_set_as_next_key_never_destroys_the_live_key() {
             for name in names.into_iter().chain((!has_succession).then_some("key-succession")) {
                 _ = fs::remove_file(path.join(name));
             }
-            let find_live_key = || {
-                read_files(&key_directory).into_keys().find(|path| {
-                    read_key_file(path).unwrap().get_public_key() == key.get_public_key()
-                })
-            };
+            let find_live_key = || find_key_file(&key_directory, key);
             // In the second attempt, the link leads to the file that the first has left.
             for _ in 0..2 {
                 _ = [&key_path, &next_path].map(fs::remove_file);
@@ -354,7 +350,6 @@ fn key_of_the_genesis_set_as_next_key_never_destroys_the_live_key() {
 
 /// K1011. Both consortia have the first key of validator 0, and the other one has rotated it.
 #[test]
-#[should_panic(expected = "the live key is deleted")]
 fn data_volume_of_another_consortium_never_destroys_the_live_key() {
     let (own_set, own_root) = (TestConsortium::new(5, 1), TempDir::new().unwrap());
     let [own_path, key_directory] = ["data", "keys"].map(|name| own_root.path().join(name));
@@ -381,4 +376,57 @@ fn data_volume_of_another_consortium_never_destroys_the_live_key() {
         read_key_file(&path).is_ok_and(|it| it.get_public_key() == key.get_public_key())
     };
     assert!(read_files(&key_directory).into_keys().any(is_live_key), "the live key is deleted");
+}
+
+/// Returns the data directory of validator 0 before the move of its next key. Its `validator.key` links to
+/// `target_path`, and so does `next-validator.key` to `next_target_path`, if there is one.
+fn create_linked_rotation(target_path: &Path, next_target_path: Option<&Path>) -> CaseDirectory {
+    let history = KeyHistory::Validator { rotation_count: 1, is_unmoved: true };
+    let lost_names = Vec::new();
+    let case = Case { release: Release::Current, history, has_random_secret: false, lost_names };
+    let directory = case.create_directory();
+    let links = [
+        (DataDirectory::KEY_FILE, Some(target_path)),
+        (DataDirectory::NEXT_KEY_FILE, next_target_path),
+    ];
+    for (name, target_path) in links.into_iter().filter_map(|(name, it)| Some((name, it?))) {
+        let path = directory.root.path().join(name);
+        if !target_path.exists() {
+            fs::copy(&path, target_path).unwrap();
+        }
+        fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(target_path, path).unwrap();
+    }
+    directory
+}
+
+fn find_key_file(directory: &Path, key: &SecretKey) -> Option<PathBuf> {
+    let has_key = |path: &PathBuf| {
+        read_key_file(path).is_ok_and(|it| it.get_public_key() == key.get_public_key())
+    };
+    read_files(directory).into_keys().find(has_key)
+}
+
+/// The editor repeats its rotation with a link to the file that the last one has left.
+#[test]
+fn only_a_rotation_in_the_ledger_of_init_deletes_a_key_of_the_key_directory() {
+    for (validator_count, is_next_key_linked) in [(4, false), (4, true), (5, false), (5, true)] {
+        let (own_set, root) = (TestConsortium::new(validator_count, 1), TempDir::new().unwrap());
+        let (key, key_directory) = (&own_set.validator_keys[0], root.path().join("keys"));
+        let placement = KeyPlacement { key, key_directory: Some(&key_directory) };
+        let (own_path, config) = (root.path().join("data"), NodeConfig::default());
+        init_data_directory(&own_path, &own_set.genesis, placement, &config).unwrap();
+        for attempt in 0..3 {
+            let Some(target_path) = find_key_file(&key_directory, key) else { break };
+            let next_target_path = key_directory.join(format!("next-{attempt}"));
+            let next_target_path = is_next_key_linked.then_some(next_target_path.as_path());
+            let CaseDirectory { root, consortium, .. } =
+                create_linked_rotation(&target_path, next_target_path);
+            load_keys(root.path()).unwrap();
+            let is_own_ledger =
+                consortium.committee.get_ledger_id() == own_set.committee.get_ledger_id();
+            assert_eq!(is_own_ledger, validator_count == 4);
+            assert_eq!(find_key_file(&key_directory, key).is_none(), is_own_ledger);
+        }
+    }
 }
