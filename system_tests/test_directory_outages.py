@@ -237,6 +237,86 @@ def test_over_f_validators_that_restart_with_their_returned_logs_vote(
             assert not (devnet.get_data_directory(validator) / "vote-log-links").exists()
 
 
+def read_phases(devnet: Devnet, validator_count: int) -> list[str]:
+    """Waits until `validator_count` validators vote or rejoin, and returns their phases."""
+
+    def read_final_phases() -> list[str] | None:
+        output = devnet.run_script("kiravale status --json || true")
+        phases = re.findall('"(voting|rejoining)"', output)
+        return phases if len(phases) == validator_count else None
+
+    return wait_until(read_final_phases)
+
+
+def test_quorum_never_resumes_from_the_substitutes_of_an_earlier_outage(devnet: Devnet) -> None:
+    quorum = (1, 2, 3)
+
+    def exchange_directories(validator: int, old: str, new: str) -> None:
+        for name in ["vote-log", "ledger"]:
+            exchange_directory(devnet, validator, name, f"{old}-{name}", f"{new}-{name}")
+
+    with ExitStack() as stack:
+        for validator in quorum:
+            devnet.require_vote(validator)
+        for validator in quorum:
+            devnet.stop_devnet_validator(validator)
+            exchange_directories(validator, "original", "substitute")
+            stack.enter_context(devnet.run_validator(validator))
+            devnet.require_vote(validator)
+    with ExitStack() as stack:
+        for validator in quorum:
+            exchange_directories(validator, "substitute", "original")
+            stack.enter_context(devnet.run_validator(validator))
+        assert read_phases(devnet, 4) == ["voting"] * 4
+        entry = devnet.submit_record("LC-1", "missing from the substitutes")["entry"]
+    with ExitStack() as stack:
+        # Validator 0 would show the others their later votes.
+        with devnet.pause_validators(0):
+            for validator in quorum:
+                exchange_directories(validator, "original", "substitute")
+                stack.enter_context(devnet.run_validator(validator))
+            assert read_phases(devnet, 3) == ["rejoining"] * 3
+        with devnet.pause_validators(*quorum):
+            for validator in quorum:
+                exchange_directories(validator, "substitute", "original")
+        check_recovery(devnet, entry)
+
+
+@pytest.mark.parametrize(
+    ("name", "keeps_files"), [("vote-log", False), ("vote-log", True), ("ledger", False)]
+)
+def test_validators_use_and_return_to_the_volume_to_which_a_directory_was_moved(
+    devnet: Devnet, name: str, keeps_files: bool
+) -> None:
+    for validator in AFFECTED:
+        devnet.require_vote(validator)
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            path = devnet.stop_devnet_validator(validator) / name
+            shutil.copytree(path, get_side_path(devnet, "volume", validator))
+            if not keeps_files:
+                devnet.run_script(f"find {path} -mindepth 1 -delete")
+            exchange_directory(devnet, validator, name, "mount-point", "volume")
+        for validator in AFFECTED:
+            stack.enter_context(devnet.run_validator(validator))
+        assert read_phases(devnet, 4) == ["voting"] * 4
+        with devnet.pause_validators(1):
+            entry = devnet.submit_record("LC-1", "needs the votes of both")["entry"]
+    with ExitStack() as stack:
+        for validator in AFFECTED:
+            exchange_directory(devnet, validator, name, "volume", "mount-point")
+            # A real volume is another file system, whose files have no links here.
+            devnet.run_script(f"rm -rf {devnet.get_data_directory(validator)}/vote-log-links")
+            stack.enter_context(devnet.run_validator(validator))
+        assert read_phases(devnet, 4).count("rejoining") == (2 if name == "vote-log" else 0)
+        with devnet.pause_validators(*AFFECTED):
+            for validator in AFFECTED:
+                exchange_directory(devnet, validator, name, "mount-point", "volume")
+        check_recovery(devnet, entry)
+        for validator in AFFECTED:
+            devnet.require_vote(validator)
+
+
 def test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end(devnet: Devnet) -> None:
     verify = ("audit", "verify", str(devnet.get_data_directory(3)))
     # This waits until a quorum has confirmed the head, so that the stop closes the ledger.

@@ -14,4 +14,4 @@ Only the MAC refuses them.
 
 **What remains,** by reading, and listed with K938. An interrupted command, or `reconstruct-log` in a substitute, leaves the links stale until the next start. Start the validator once before the mount.
 
-**Related.** The copy at a start cannot rename the hidden files, so they stay an outdated log. At the next outage only the peers refute it (D3), as before the fix.
+**Related.** The copy at a start cannot rename the hidden files, so they stay an outdated log. That has caused [K1020](bug-k1020-outdated-vote-logs-fork.md).

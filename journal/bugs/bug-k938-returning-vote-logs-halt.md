@@ -37,9 +37,9 @@ A start copies the linked log to `vote-log/` only if all of these hold, and othe
 Both copies now record their directory as that of the last vote at once, so a crash before the next vote changes nothing.
 
 **Tests.** `test_over_f_validators_that_restart_with_their_returned_logs_vote`, the former expected failure, now also with a kill. In `substitute_log/tests.rs`,
-`power_loss_during_or_after_the_copy_leaves_the_last_vote_or_a_lost_log` fails each write, fsync and rename of both copies.
+`power_loss_during_or_after_the_copy_leaves_the_last_vote` fails each write, fsync and rename of both copies.
 
 **Cost.** Five fsyncs per rotation of the log, unmeasured, and only in a substitute. A directory that replaces a lost one on the data volume counts as a substitute for good.
 
-**Limits.** A mount point on another file system than the data directory has no links. A crash during the copy can lose the log. A `ledger/` is not copied, because the peers have its blocks
-unless a quorum has hidden them at once. The runbook covers all three.
+**Limits.** A mount point on another file system than the data directory has no links. A `ledger/` is not copied, because the peers have its blocks
+unless a quorum has hidden them at once. The runbook covers both.

@@ -5,6 +5,9 @@ use kiravale_types::ValidatorSetHistory;
 use crate::store::{INDEX_FILES, ROOT_FILES};
 use crate::vote_log::SYNC_MARK_FILE;
 
+/// The file of a vote log's directory by which the node tells a current copy from an outdated log.
+pub const VOTE_TOKEN_FILE: &str = "vote-tokens.json";
+
 /// A directory of a validator's state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -32,6 +35,7 @@ impl DirectoryKind {
         match self {
             Self::VoteLog => {
                 is_numbered(12, "log")
+                    || has_name(VOTE_TOKEN_FILE)
                     || [SYNC_MARK_FILE, ValidatorSetHistory::FILE_NAME, "next.tmp", "spare.tmp"]
                         .into_iter()
                         .any(has_name)

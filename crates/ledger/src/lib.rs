@@ -21,7 +21,7 @@ pub use block::{LedgerBlock, SkipReason, SkippedRequest};
 pub use builder::{BlockBuilder, IdEntries, IdQuery, MemoryIndex, RequestIndex, UnknownBlock};
 pub use damage_log::DamageLog;
 pub use error_causes::find_os_error;
-pub use file_names::DirectoryKind;
+pub use file_names::{DirectoryKind, VOTE_TOKEN_FILE};
 pub use file_system::{
     AppendFile, Disk, DiskFile, FileSystem, PinnedDirectory, is_irregular_file,
     measure_pending_file_operation, open_regular_file, read_from_device,

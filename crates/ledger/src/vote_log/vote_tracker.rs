@@ -56,10 +56,12 @@ impl VoteTracker {
 impl VoteLog {
     /// Sets the log in `directory` aside, and moves the later one in `source` there. The newest file holds
     /// every vote that still matters and is copied first, so a crash leaves a lost log or a valid one.
+    /// `source` stays intact until `record_copy` has succeeded, which is called once the copy is durable.
     pub fn copy_later_log(
         disk: Disk,
         source: &Arc<PinnedDirectory>,
         directory: &Path,
+        record_copy: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let mut names = source.list_names()?;
         names.retain(|name| name.ends_with(".log") || name == SYNC_MARK_FILE);
@@ -72,7 +74,8 @@ impl VoteLog {
         // It may be torn, or state a greater length of an earlier copy of the same file.
         disk.remove_file(&directory.join(SYNC_MARK_FILE))?;
         names.iter().try_for_each(|name| disk.copy_file(source, &directory.join(name)))?;
-        // At the next outage the source would be an older copy of the log, which only peers can refute.
+        record_copy()?;
+        // At the next outage the source would be an older copy of the log.
         names.retain(|name| name != SYNC_MARK_FILE);
         if let Err(error) = source.rename_files(&names, "damaged") {
             tracing::warn!(%error, "cannot rename the vote log files that were copied");

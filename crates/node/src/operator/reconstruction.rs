@@ -13,6 +13,7 @@ use kiravale_types::{Cut, ValidatorSetHistory};
 use crate::DataDirectory;
 use crate::storage::data_directory::find_own_index;
 use crate::storage::directory_lock::is_directory_locked;
+use crate::storage::last_vote_log::store_current_token;
 use crate::storage::log_recovery::recover_log;
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
@@ -83,6 +84,7 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     }
     log.mark_lost();
     log.rotate(records.iter().map(Record::encode))
+        .and_then(|_| store_current_token(&Disk::default(), data_directory))
         .with_context(|| format!("cannot write the vote log in {}", log_path.display()))?;
     Ok(())
 }

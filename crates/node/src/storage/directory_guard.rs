@@ -17,7 +17,7 @@ use std::time::SystemTime;
 use anyhow::{Result, bail, ensure};
 use kiravale_ledger::{
     DamageLog, DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, PinnedDirectory,
-    SEGMENT_DIRECTORY, VoteLog, VoteTracker, read_from_device,
+    SEGMENT_DIRECTORY, VoteTracker, read_from_device,
 };
 use kiravale_types::Digest;
 use kiravale_types::encoding::format_json;
@@ -26,8 +26,9 @@ use serde::{Deserialize, Serialize};
 
 use super::data_directory::DataDirectory;
 use super::hint_files::HintFiles;
-use super::last_vote_log::{is_directory_of_last_vote, record_copied_log};
+use super::last_vote_log::{TOKEN_FILE, is_directory_of_last_vote};
 use super::log_lock::VoteLogLock;
+use super::substitute_log::copy_substitute_log;
 use crate::common::clock::read_boot_id;
 
 /// Lists the state directories of all processes, in order of first use. Its loss or an edit can only
@@ -114,6 +115,8 @@ impl DirectoryGuard {
         damage_log: &DamageLog,
         open_files: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
+        // No check may write the tokens of one directory to the next.
+        self.hint_files.forget_file(TOKEN_FILE);
         let deleted_paths = self.release_replaced_directories(damage_log)?;
         self.bind_directories(disk)?;
         // Without unsynced blocks, the recovery itself would see only what a power loss leaves.
@@ -149,9 +152,7 @@ impl DirectoryGuard {
                     && is_directory_of_last_vote(&self.data_path, substitute.first_use.id)?
                     && !substitute.pin.is_deleted()
                 {
-                    tracing::warn!(path = ?log_path, "copying the later vote log of the substitute");
-                    VoteLog::copy_later_log(disk.clone(), &substitute.pin, &log_path)?;
-                    record_copied_log(&self.hint_files, damage_log);
+                    copy_substitute_log(&disk, &substitute.pin, &self.hint_files, damage_log)?;
                 }
                 self.vote_tracker.discard_outdated_log(disk, &log_path)?;
             }
@@ -181,13 +182,20 @@ impl DirectoryGuard {
 
     /// Returns whether the paths of `replaced` now name directories that a process had used before
     /// those, and that hold later writes than those did at their first use. So neither a copy, nor an
-    /// earlier outage's substitute, nor the source of a deliberate move qualifies.
+    /// earlier outage's substitute, nor the source of a deliberate move qualifies. The directory of the
+    /// last vote counts as an earlier one.
     fn has_previous_directories(&self, replaced: &[StateDirectory]) -> io::Result<bool> {
         let (mut initial_write, mut last_write) = (None, None);
         for StateDirectory { pin, kind, first_use, earlier_ids } in replaced {
+            let is_earlier = || {
+                let id = read_directory_id(pin.get_path())?;
+                let is_last_log = *kind == Some(DirectoryKind::VoteLog)
+                    && is_directory_of_last_vote(&self.data_path, id)?;
+                io::Result::Ok(is_last_log || earlier_ids.contains(&id))
+            };
             match find_last_write(pin.get_path(), *kind)? {
                 None if first_use.last_write.is_none() => {}
-                Some(time) if earlier_ids.contains(&read_directory_id(pin.get_path())?) => {
+                Some(time) if is_earlier()? => {
                     initial_write = initial_write.max(first_use.last_write);
                     last_write = last_write.max(Some(time));
                 }
@@ -213,6 +221,9 @@ impl DirectoryGuard {
             if path.is_dir() && directories.iter().all(|it| it.pin.get_path() != path) {
                 let pin = PinnedDirectory::open(&path)?.into();
                 let id = read_directory_id(&path)?;
+                if self.is_vacated(&path, kind, id)? {
+                    history.retain(|it| it.id != id);
+                }
                 let index = history.iter().position(|it| it.id == id).unwrap_or(history.len());
                 if index == history.len() {
                     let last_write =
@@ -238,6 +249,21 @@ impl DirectoryGuard {
         Ok(())
     }
 
+    /// Returns whether the directory `path` with `id` is empty, and is not known to be the last one in use.
+    /// It may be the mount point of a volume to which its files were moved, so it must follow that volume
+    /// in the history.
+    fn is_vacated(
+        &self,
+        path: &Path,
+        kind: Option<DirectoryKind>,
+        id: DirectoryId,
+    ) -> io::Result<bool> {
+        Ok(kind.is_some()
+            && find_last_write(path, kind)?.is_none()
+            && !is_directory_of_last_vote(&self.data_path, id)?
+            && read_last_ledger(&self.data_path).is_none_or(|last| last.id != id))
+    }
+
     /// Writes [`HISTORY_FILE`] unless the device has it. Returns whether it had changed since the last call.
     pub fn store_history(&self, disk: &Disk) -> io::Result<bool> {
         let (history, is_stored) = &mut *self.history.lock();
@@ -252,9 +278,7 @@ impl DirectoryGuard {
 
 /// Compares the ledger directory `ledger_path` with the history of the data directory `data_path`.
 pub(crate) fn find_ledger_use(data_path: &Path, ledger_path: &Path) -> LedgerUse {
-    let bytes = read_from_device(&data_path.join(LAST_LEDGER_FILE), 0..MAX_HISTORY_BYTES);
-    let last = serde_json::from_slice::<LastLedger>(&bytes.unwrap_or_default());
-    let (Ok(last), Ok(id)) = (last, read_directory_id(ledger_path)) else {
+    let (Some(last), Ok(id)) = (read_last_ledger(data_path), read_directory_id(ledger_path)) else {
         return LedgerUse::Unknown;
     };
     let history = read_history(&data_path.join(HISTORY_FILE)).unwrap_or_default();
@@ -288,6 +312,11 @@ impl StateDirectory {
         let id @ (_, created_at) = self.first_use.id;
         created_at.is_some() && read_directory_id(self.pin.get_path()).is_ok_and(|it| it == id)
     }
+}
+
+fn read_last_ledger(data_path: &Path) -> Option<LastLedger> {
+    let bytes = read_from_device(&data_path.join(LAST_LEDGER_FILE), 0..MAX_HISTORY_BYTES).ok()?;
+    serde_json::from_slice(&bytes).ok()
 }
 
 fn read_history(path: &Path) -> io::Result<Vec<FirstUse>> {

@@ -33,6 +33,11 @@ impl HintFiles {
         Ok(())
     }
 
+    /// Stops restoring the file `name`.
+    pub fn forget_file(&self, name: &str) {
+        self.contents.lock().remove(name);
+    }
+
     /// Rewrites the stored files that the device does not hold, and returns their names.
     pub fn restore_files(&self, disk: &Disk) -> io::Result<Vec<&'static str>> {
         let mut names = Vec::new();

@@ -2,18 +2,17 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use kiravale_ledger::{Disk, read_from_device};
+use kiravale_ledger::{Disk, FileSystem, read_from_device};
 use kiravale_proto::KeySuccession;
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::key_file::read_key_file;
 use kiravale_types::{Committee, Digest, PublicKey, SecretKey};
-use tempfile::NamedTempFile;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -149,8 +148,8 @@ fn keep_key_file(target_path: &Path) -> io::Result<()> {
         Err(_) if path != target_path && read_public_key(&path).ok() == Some(public_key) => {}
         // Linux links no file that belongs to another user and is read-only. For a mount the error is
         // `EXDEV`, so no copy reaches another volume.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-            copy_key_file(target_path, &path)?.persist_noclobber(&path)?;
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied && !path.exists() => {
+            copy_key_file(target_path, &path)?;
         }
         result => result?,
     }
@@ -158,12 +157,19 @@ fn keep_key_file(target_path: &Path) -> io::Result<()> {
     sync_parent(&path)
 }
 
-/// Returns a synced, private copy of `source_path` in the directory of `target_path`.
-fn copy_key_file(source_path: &Path, target_path: &Path) -> io::Result<NamedTempFile> {
-    let mut file = NamedTempFile::new_in(target_path.with_file_name("."))?;
-    io::copy(&mut File::open(source_path)?, &mut file)?;
-    file.as_file().sync_all()?;
-    Ok(file)
+/// Atomically replaces `target_path` by a private copy of the key file `source_path`. The temporary file has
+/// a fixed name, so that the next attempt deletes the key which a crash has left in it.
+fn copy_key_file(source_path: &Path, target_path: &Path) -> io::Result<()> {
+    let temporary_path = target_path.with_added_extension("tmp");
+    Disk::default().remove_file(&temporary_path)?;
+    let copy_file = || {
+        let mut file =
+            File::options().write(true).create_new(true).mode(0o600).open(&temporary_path)?;
+        io::copy(&mut File::open(source_path)?, &mut file)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, target_path)
+    };
+    copy_file().inspect_err(|_| _ = fs::remove_file(&temporary_path))
 }
 
 /// Makes `key_path` name the key of `next_path`. If `key_path` is a symbolic link, it remains one, so that
@@ -203,7 +209,7 @@ fn replace_key_file(
         keep_key_file(&target_path)?;
     }
     // The target is normally on another file system, which a rename cannot reach.
-    copy_key_file(next_path, &target_path)?.persist(&target_path)?;
+    copy_key_file(next_path, &target_path)?;
     sync_parent(&target_path)?;
     if let Err(error) = fs::remove_file(next_path) {
         tracing::warn!(%error, path = ?next_path, "cannot delete a copy of the validator key");
@@ -248,6 +254,22 @@ mod tests {
             assert_eq!(next_path.exists(), target_name == next_name);
             assert_eq!(read_key_file(&key_path).unwrap().get_public_key(), key.get_public_key());
         }
+    }
+
+    #[test]
+    fn repeated_move_leaves_no_temporary_copy_of_the_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let [key_path, next_path, target_path, temporary_path] =
+            ["link", "next", "target.key", "target.key.tmp"].map(|it| directory.path().join(it));
+        // A crash before the rename leaves these files.
+        for (path, text) in [(&target_path, "old"), (&next_path, "next"), (&temporary_path, "next")]
+        {
+            fs::write(path, text).unwrap();
+        }
+        symlink(&target_path, &key_path).unwrap();
+        replace_key_file(&key_path, &next_path, |_| Ok(true)).unwrap();
+        assert_eq!(fs::read(&key_path).unwrap(), b"next");
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
     }
 
     #[test]

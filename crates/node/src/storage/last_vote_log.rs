@@ -1,8 +1,15 @@
 //! Names the directory whose vote log holds the validator's last vote.
 //!
 //! A mount point can hide an intact log of the same key, such as the substitute of an earlier outage.
-//! Only a file outside the log's directory tells the two apart. Its loss or an edit can only keep a
-//! replaced storage secret until the next vote, or cause what deleting the log would.
+//! Only a file outside the log's directory tells the two apart. No vote of another directory is sent before
+//! that file names it.
+//!
+//! A log in any other directory is outdated, and so lost (D4), unless it has the file's token. Each process
+//! draws a token at its first vote, and stores it only beside its own log. So a copy that was made after the
+//! last run has it, and a directory that an earlier run has left behind does not.
+//!
+//! The file's loss or an edit can keep a replaced storage secret until the next vote, or cause what deleting
+//! the log or putting back an older one would.
 
 use std::io;
 use std::path::Path;
@@ -14,9 +21,10 @@ use serde::{Deserialize, Serialize};
 use crate::DataDirectory;
 use crate::storage::directory_guard::{DirectoryId, read_directory_id};
 use crate::storage::hint_files::HintFiles;
-use crate::storage::log_recovery::has_log_file;
 
 pub(crate) const LAST_VOTE_LOG_FILE: &str = "last-vote-log.json";
+/// The path of [`kiravale_ledger::VOTE_TOKEN_FILE`] in the data directory. It lists the log's tokens.
+pub(super) const TOKEN_FILE: &str = "vote-log/vote-tokens.json";
 const MAX_FILE_BYTES: u64 = 4096;
 
 /// The content of [`LAST_VOTE_LOG_FILE`].
@@ -27,6 +35,32 @@ struct LastVoteLog {
     log_directory: DirectoryId,
     /// Whether a start since that vote has found a new directory, with no log.
     was_missing: bool,
+    /// Whether that directory has taken the place of another, which may return.
+    #[serde(default)]
+    is_substitute: bool,
+    #[serde(default)]
+    token: u64,
+}
+
+/// Returns whether `vote-log/` may lack a vote that the validator has stored in another directory.
+pub(crate) fn is_log_outdated(data_path: &Path) -> io::Result<bool> {
+    let Some(last) = read_file(data_path)? else { return Ok(false) };
+    if last.log_directory == read_log_directory_id(data_path)? {
+        return Ok(false);
+    }
+    let bytes = read_from_device(&data_path.join(TOKEN_FILE), 0..MAX_FILE_BYTES)?;
+    Ok(!serde_json::from_slice::<Vec<u64>>(&bytes).is_ok_and(|it| it.contains(&last.token)))
+}
+
+/// States that the log in `vote-log/` accounts for every vote so far, although it is no copy.
+pub(crate) fn store_current_token(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    let Some(last) = read_file(data_path)? else { return Ok(()) };
+    disk.replace_file(&data_path.join(TOKEN_FILE), format_json(&[last.token]).as_bytes())
+}
+
+/// Returns whether the last vote is in a directory that has taken the place of another.
+pub(super) fn is_last_vote_in_substitute(data_path: &Path) -> io::Result<bool> {
+    Ok(read_file(data_path)?.is_some_and(|last| last.is_substitute))
 }
 
 /// Returns whether the validator's last vote is known to be in another directory than `vote-log/` is now.
@@ -48,26 +82,42 @@ pub(crate) fn record_vote(
     damage_log: &DamageLog,
 ) -> io::Result<()> {
     let data_path = files.get_data_path();
+    let is_substitute =
+        is_last_vote_in_substitute(data_path)? || is_last_vote_elsewhere(data_path)?;
+    record_log(disk, files, damage_log, is_substitute)
+}
+
+/// Like [`record_vote`], after the log of the last vote was copied to `vote-log/`.
+pub(super) fn record_copied_log(
+    disk: &Disk,
+    files: &HintFiles,
+    damage_log: &DamageLog,
+) -> io::Result<()> {
+    record_log(disk, files, damage_log, false)
+}
+
+fn record_log(
+    disk: &Disk,
+    files: &HintFiles,
+    damage_log: &DamageLog,
+    is_substitute: bool,
+) -> io::Result<()> {
+    let data_path = files.get_data_path();
     let current = LastVoteLog {
         data_directory: read_directory_id(data_path)?,
         log_directory: read_log_directory_id(data_path)?,
         was_missing: false,
+        is_substitute,
+        token: rand::random(),
     };
     let last = read_file(data_path)?;
     if last.is_some_and(|last| last.was_missing && last.log_directory != current.log_directory) {
         damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
     }
+    // The previous token counts until the second write is durable.
+    let tokens = Vec::from_iter(last.into_iter().chain([current]).map(|it| it.token));
+    files.store_file(disk, TOKEN_FILE, format_json(&tokens))?;
     files.store_file(disk, LAST_VOTE_LOG_FILE, format_json(&current))
-}
-
-/// Like [`record_vote`], after the log of the last vote was copied to `vote-log/`. The next vote repeats a
-/// failed write.
-pub(super) fn record_copied_log(files: &HintFiles, damage_log: &DamageLog) {
-    if has_log_file(files.get_data_path())
-        && let Err(error) = record_vote(&Disk::default(), files, damage_log)
-    {
-        tracing::warn!(%error, "cannot write {LAST_VOTE_LOG_FILE}");
-    }
 }
 
 /// Records that `vote-log/` holds no log. That is a finding at once only in the directory of the last vote,
@@ -112,6 +162,8 @@ mod tests {
     use std::fs;
     use std::time::{Duration, SystemTime};
 
+    use kiravale_ledger::VOTE_TOKEN_FILE;
+
     use super::*;
 
     #[derive(Debug, Clone, Copy, PartialEq)]
@@ -120,6 +172,12 @@ mod tests {
         DeletedDirectory,
         ReturningDirectory,
         UnmountedVolume,
+    }
+
+    #[test]
+    fn token_file_is_a_file_of_the_vote_log() {
+        let path = Path::new(DataDirectory::VOTE_LOG_DIRECTORY).join(VOTE_TOKEN_FILE);
+        assert_eq!(path, Path::new(TOKEN_FILE));
     }
 
     #[test]

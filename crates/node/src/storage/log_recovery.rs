@@ -17,7 +17,7 @@ use kiravale_types::{Committee, Cut, Digest, SecretKey};
 
 use crate::DataDirectory;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor};
-use crate::storage::last_vote_log::is_last_vote_elsewhere;
+use crate::storage::last_vote_log::{is_last_vote_elsewhere, is_log_outdated, store_current_token};
 use crate::storage::log_lock::VoteLogLock;
 
 /// Exists once the data directory has had an authenticated log. A version-1 log is then refused.
@@ -25,6 +25,8 @@ use crate::storage::log_lock::VoteLogLock;
 pub(crate) const UPGRADE_FILE: &str = "vote-log-version";
 /// The first byte of an encoded [`Record::Batch`].
 const BATCH_TAG: u8 = 0;
+const OUTDATED_LOG_REASON: &str = "the last vote was stored in another directory, of which \
+    vote-log/ is no current copy; see \"A missing directory\" in docs/runbooks.md";
 
 /// Creates the empty log that states that `key` has never voted (D4).
 pub(crate) fn create_log(data_path: &Path, key: &SecretKey, ledger_id: &Digest) -> io::Result<()> {
@@ -47,6 +49,7 @@ pub(crate) fn replace_lost_log(
             VoteLog::open_with_filter(disk.clone(), &path, key, || |_: &Bytes| false)?;
         if let Recovery::Lost(reason) = recovery {
             log.rotate::<[Bytes; 0]>([])?;
+            store_current_token(disk, data_path)?;
             tracing::info!(reason, "created a vote log for a key that has never voted");
         }
         Ok(())
@@ -72,11 +75,15 @@ pub(crate) fn recover_log(
     let (mut log, recovery) =
         VoteLog::open_with_filter(disk.clone(), &path, &keys.storage, create_filter)?;
     let records = match recovery {
-        Recovery::Records(payloads) => decode_records(payloads, committee)?,
+        Recovery::Records(payloads) => match decode_records(payloads, committee)? {
+            Ok(_) if is_log_outdated(data_path)? => Err(OUTDATED_LOG_REASON.to_owned()),
+            records => records,
+        },
         Recovery::Lost(reason) => Err(reason),
     };
+    // `is_log_outdated` must have judged the directory that `log` has read.
+    disk.check_directories()?;
     if let Err(reason) = &records {
-        disk.check_directories()?;
         tracing::error!(reason, "the vote log is lost; this validator must rejoin before it votes");
         log.mark_lost();
     }

@@ -52,7 +52,7 @@ pub fn run_log_thread(
     queue: Arc<LogQueue>,
     core: CoreHandle,
     ledger_queue: Arc<LedgerQueue>,
-    handle_first_vote: impl FnOnce(),
+    handle_first_vote: impl FnOnce() -> io::Result<()>,
     handle_new_file: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     handle_new_file()?;
@@ -94,7 +94,7 @@ pub fn run_log_thread(
             log.sync()?;
             core.metrics.record_vote_log_sync(started_at.elapsed());
             if let Some(handle_vote) = handle_first_vote.take_if(|_| log.has_tracked_vote()) {
-                handle_vote();
+                handle_vote()?;
             }
             core.push_event(Event::Synced(ticket));
         }

@@ -9,6 +9,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Arc;
 
 use kiravale_ledger::{
     DamageLog, DirectoryKind, Disk, FileSystem, PinnedDirectory, UnauthenticatedLog, VoteLog,
@@ -20,19 +21,24 @@ use crate::DataDirectory;
 use crate::storage::directory_guard::{DirectoryId, find_last_write, read_directory_id};
 use crate::storage::hint_files::HintFiles;
 use crate::storage::last_vote_log::{
-    is_directory_of_last_vote, is_last_vote_elsewhere, record_copied_log,
+    is_directory_of_last_vote, is_last_vote_elsewhere, is_last_vote_in_substitute,
+    record_copied_log,
 };
 use crate::storage::log_recovery::has_log_file;
 
 const LINK_DIRECTORY: &str = DataDirectory::LOG_LINK_DIRECTORY;
 /// Holds the [`DirectoryId`] of the linked directory.
 const ORIGIN_FILE: &str = "origin.json";
-const MAX_ORIGIN_BYTES: u64 = 4096;
+/// Holds the [`DirectoryId`] of the directory to which a copy of the log has begun.
+const DESTINATION_FILE: &str = "destination.json";
+const MAX_ID_BYTES: u64 = 4096;
 
 /// Returns whether `vote-log/` has taken the place of another directory, which may return.
 pub(crate) fn is_substitute(data_path: &Path) -> io::Result<bool> {
     let id = read_directory_id(&data_path.join(DataDirectory::VOTE_LOG_DIRECTORY))?;
-    Ok(read_origin(data_path) == Some(id) || is_last_vote_elsewhere(data_path)?)
+    Ok(read_stored_id(data_path, ORIGIN_FILE) == Some(id)
+        || is_last_vote_elsewhere(data_path)?
+        || is_last_vote_in_substitute(data_path)?)
 }
 
 /// Replaces the links by those of the present log if `is_substitute` holds and that is possible, and
@@ -77,22 +83,47 @@ pub(crate) fn restore_linked_log(
     let data_path = files.get_data_path();
     let [link_path, log_path] =
         [LINK_DIRECTORY, DataDirectory::VOTE_LOG_DIRECTORY].map(|name| data_path.join(name));
-    let Some(origin) = read_origin(data_path) else { return Ok(()) };
+    let Some(origin) = read_stored_id(data_path, ORIGIN_FILE) else { return Ok(()) };
     let find_write_time = |path| find_last_write(path, Some(DirectoryKind::VoteLog));
-    if has_log_file(data_path)
+    let is_interrupted_copy = || {
+        read_stored_id(data_path, DESTINATION_FILE)
+            .is_some_and(|id| read_directory_id(&log_path).is_ok_and(|it| it == id))
+    };
+    // The data volume may be back from a snapshot, or an earlier release may have voted since.
+    let has_earlier_log = || {
+        io::Result::Ok(
+            has_log_file(data_path) && find_write_time(&log_path)? < find_write_time(&link_path)?,
+        )
+    };
+    if (is_interrupted_copy() || has_earlier_log()?)
         && is_last_vote_elsewhere(data_path)?
         && is_directory_of_last_vote(data_path, origin)?
-        // The data volume may be back from a snapshot, or an earlier release may have voted since.
-        && find_write_time(&log_path)? < find_write_time(&link_path)?
         && UnauthenticatedLog::read_with_filter(Disk::default(), &link_path, |_| false)
             .is_ok_and(|log| log.is_ok())
     {
-        tracing::warn!(path = ?log_path, "copying the later vote log of the substitute");
         let source = PinnedDirectory::open_without_links(&link_path)?.into();
-        VoteLog::copy_later_log(disk.pin_directories(&[&log_path])?, &source, &log_path)?;
-        record_copied_log(files, damage_log);
+        copy_substitute_log(&disk.pin_directories(&[&log_path])?, &source, files, damage_log)?;
     }
     Ok(())
+}
+
+/// Replaces the log in `vote-log/`, to which `disk` is pinned, by that of the last vote in `source`. If there
+/// are links, [`restore_linked_log`] repeats an interrupted copy.
+pub(super) fn copy_substitute_log(
+    disk: &Disk,
+    source: &Arc<PinnedDirectory>,
+    files: &HintFiles,
+    damage_log: &DamageLog,
+) -> io::Result<()> {
+    let data_path = files.get_data_path();
+    let log_path = data_path.join(DataDirectory::VOTE_LOG_DIRECTORY);
+    tracing::warn!(path = ?log_path, "copying the later vote log of the substitute");
+    if read_stored_id(data_path, ORIGIN_FILE).is_some() {
+        let path = data_path.join(LINK_DIRECTORY).join(DESTINATION_FILE);
+        disk.replace_file(&path, format_json(&read_directory_id(&log_path)?).as_bytes())?;
+    }
+    let record_copy = || record_copied_log(disk, files, damage_log);
+    VoteLog::copy_later_log(disk.clone(), source, &log_path, record_copy)
 }
 
 fn link_files(disk: &Disk, data_path: &Path, destination: &Path) -> io::Result<()> {
@@ -113,9 +144,9 @@ fn link_files(disk: &Disk, data_path: &Path, destination: &Path) -> io::Result<(
     disk.check_directories()
 }
 
-fn read_origin(data_path: &Path) -> Option<DirectoryId> {
+fn read_stored_id(data_path: &Path, name: &str) -> Option<DirectoryId> {
     let path = Some(data_path.join(LINK_DIRECTORY)).filter(|path| !path.is_symlink())?;
-    let bytes = read_from_device(&path.join(ORIGIN_FILE), 0..MAX_ORIGIN_BYTES).ok()?;
+    let bytes = read_from_device(&path.join(name), 0..MAX_ID_BYTES).ok()?;
     serde_json::from_slice(&bytes).ok()
 }
 

@@ -262,11 +262,6 @@ fn recover_core(
     } else if records.is_none() && !has_log_file(&directory.path) {
         record_missing_log(disk, &directory.guard.hint_files, &monitor.damage_reporter.log)
             .with_context(|| format!("cannot update {LAST_VOTE_LOG_FILE}"))?;
-    } else if is_last_vote_elsewhere(&directory.path).unwrap_or(false) {
-        tracing::warn!(
-            "the last vote was stored in another directory than vote-log/ is now; unless that was \
-             copied here, see \"A missing directory\" in docs/runbooks.md"
-        );
     }
     let config = Config {
         committee: committee.clone(),
@@ -335,12 +330,18 @@ fn spawn_log_worker(
     };
     let (disk, damage_log) = (disk.clone(), monitor.damage_reporter.log.clone());
     let (guard, secret_file) = (directory.guard.clone(), directory.secret_file.clone());
-    // No vote depends on either file, and the next start repeats both writes.
     let handle_first_vote = move || {
-        let result = record_vote(&disk, &guard.hint_files, &damage_log).map_err(Into::into);
+        let is_elsewhere = is_last_vote_elsewhere(guard.hint_files.get_data_path())?;
+        let result = match record_vote(&disk, &guard.hint_files, &damage_log) {
+            // A start would take the other directory's log for current, so this vote must not be sent.
+            Err(error) if is_elsewhere => return Err(error),
+            result => result.map_err(Into::into),
+        };
+        // No vote depends on these writes, and the next start repeats them.
         if let Err(error) = result.and_then(|()| secret_file.drop_replaced_secrets(&disk)) {
             tracing::warn!(error = format!("{error:#}"), "cannot record the current vote log");
         }
+        Ok(())
     };
     let (core, ledger_queue) = (services.core.clone(), services.ledger_queue.clone());
     let run =

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::storage::directory_guard::DirectoryGuard;
-use crate::storage::last_vote_log::record_vote;
+use crate::storage::last_vote_log::{is_log_outdated, record_vote};
 
 const KEY: &StorageKey = &StorageKey::PUBLIC;
 const VOLUME_VOTE: u8 = 1;
@@ -114,7 +114,7 @@ fn links_that_may_be_out_of_date_replace_no_log() {
 
 /// The copy is made by the process that has voted, or by the next one.
 #[test]
-fn power_loss_during_or_after_the_copy_leaves_the_last_vote_or_a_lost_log() {
+fn power_loss_during_or_after_the_copy_leaves_the_last_vote() {
     for is_same_process in [true, false] {
         for operation in [FileOperation::Write, FileOperation::Sync, FileOperation::Rename] {
             for call_index in 0.. {
@@ -133,10 +133,8 @@ fn power_loss_during_or_after_the_copy_leaves_the_last_vote_or_a_lost_log() {
                 let label =
                     format!("{is_same_process}, {operation:?} failed from call {call_index}");
                 assert!(has_failed_call || !is_last_vote_elsewhere(outage.root.path()).unwrap());
-                match outage.restart_process() {
-                    Some(vote) => assert_eq!(vote, LAST_VOTE, "{label}"),
-                    None => assert!(!has_copied, "{label}"),
-                }
+                assert_eq!(outage.restart_process(), Some(LAST_VOTE), "{label}");
+                assert!(!is_log_outdated(outage.root.path()).unwrap(), "{label}");
                 if !has_failed_call {
                     assert!(has_copied && call_index > 0, "{label}");
                     break;
@@ -159,4 +157,49 @@ fn symbolic_link_in_place_of_the_links_is_not_followed() {
         update_links(&Disk::default(), outage.root.path(), true).unwrap();
         assert_eq!(list_files(), names);
     }
+}
+
+/// The hidden files stay an intact log, because the copy reaches only their links.
+#[test]
+fn substitute_is_outdated_at_the_next_outage() {
+    let outage = Outage::new();
+    let is_outdated = || is_log_outdated(outage.root.path()).unwrap();
+    assert!(!is_outdated());
+    outage.mount_volume();
+    assert!(is_outdated());
+    assert_eq!(outage.restart_process(), Some(LAST_VOTE));
+    assert!(!is_outdated());
+    fs::rename(outage.get_path("vote-log"), outage.get_path("volume")).unwrap();
+    fs::rename(outage.get_path("hidden"), outage.get_path("vote-log")).unwrap();
+    assert_eq!(outage.restart_process(), Some(LAST_VOTE));
+    assert!(is_outdated());
+}
+
+#[test]
+fn copy_is_current_only_until_a_later_process_votes() {
+    for has_later_vote in [false, true] {
+        let outage = Outage::new();
+        let [path, copy_path] = ["vote-log", "copy"].map(|name| outage.get_path(name));
+        fs::create_dir(&copy_path).unwrap();
+        for name in Disk::default().list_files(&path).unwrap() {
+            fs::copy(path.join(&name), copy_path.join(&name)).unwrap();
+        }
+        if has_later_vote {
+            let files = HintFiles::new(outage.root.path());
+            record_vote(&Disk::default(), &files, &DamageLog::default()).unwrap();
+        }
+        fs::rename(&path, outage.get_path("hidden")).unwrap();
+        fs::rename(copy_path, path).unwrap();
+        assert_eq!(is_log_outdated(outage.root.path()).unwrap(), has_later_vote);
+    }
+}
+
+#[test]
+fn lost_links_of_a_substitute_are_recreated() {
+    let outage = Outage::new();
+    let path = outage.root.path();
+    fs::remove_dir_all(outage.get_path(LINK_DIRECTORY)).unwrap();
+    update_links(&Disk::default(), path, is_substitute(path).unwrap()).unwrap();
+    outage.mount_volume();
+    assert_eq!(outage.restart_process(), Some(LAST_VOTE));
 }
