@@ -1,6 +1,9 @@
 """The behaviors of one faulty validator toward a reader. The other validators stay honest."""
 
 import asyncio
+import functools
+import threading
+import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from typing import Any
@@ -27,6 +30,28 @@ PADDING_BYTES = 1 << 20
 TRICKLE_BYTES_S = 16 << 10
 #: At that rate, such a response takes longer than `devnet.TIMEOUT_S`.
 TRICKLE_PADDING_BYTES = 3 << 20
+#: `STANDING_NEW` and `STANDING_ALREADY_FLAGGED`. Only those of evidence that flags its validator.
+FLAGGING_STANDINGS = {1, 2}
+
+
+class RunningClock:
+    """Counts the time in which this process runs. A stall of the machine counts as one tick."""
+
+    TICK_S = 0.05
+
+    def __init__(self) -> None:
+        self.time_s = 0.0
+        threading.Thread(target=self._count_ticks, daemon=True).start()
+
+    def _count_ticks(self) -> None:
+        while True:
+            time.sleep(self.TICK_S)
+            self.time_s += self.TICK_S
+
+
+@functools.cache
+def get_clock() -> RunningClock:
+    return RunningClock()
 
 
 @dataclass
@@ -51,6 +76,10 @@ class HonestServer(Interceptor):
         self.old_state = old_state
         #: Whether it has sent a response that a reader can prove false.
         self.has_signed_lie = False
+        #: The times, by `get_clock`, of its first such response, and at which an honest validator
+        #: first took evidence that flags.
+        self.lie_time_s: float | None = None
+        self.evidence_time_s: float | None = None
         self._ledger_id = devnet.read_consortium().ledger_id
         key_path = devnet.directory / f"validator-{FAULTY_VALIDATOR}/validator.key"
         self._signer = Signer.read_key_file(key_path)
@@ -103,6 +132,10 @@ class HonestServer(Interceptor):
     async def _handle_response(self, call: Call, response: Any) -> None:
         if call.validator_index == FAULTY_VALIDATOR:
             await self.edit_response(call.method, call.requests[0], response)
+            if self.has_signed_lie and self.lie_time_s is None:
+                self.lie_time_s = get_clock().time_s
+        elif call.method == "SubmitEvidence" and response.standing in FLAGGING_STANDINGS:
+            self.evidence_time_s = self.evidence_time_s or get_clock().time_s
 
     def _frame_any_response(self, call: Call, data: bytes) -> AsyncIterator[bytes]:
         is_faulty = call.validator_index == FAULTY_VALIDATOR

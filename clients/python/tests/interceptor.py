@@ -148,7 +148,7 @@ class Interceptor:
         with listener:
             async with asyncio.TaskGroup() as group:
                 while True:
-                    connection, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    connection = await accept_connection(listener)
                     task = group.create_task(
                         self._relay_connection(connection, context, index, address)
                     )
@@ -288,6 +288,20 @@ class _Peer(asyncio.Protocol):
     def close(self) -> None:
         if self._transport:
             self._transport.abort()
+
+
+async def accept_connection(listener: socket.socket) -> socket.socket:
+    """A task that is cancelled in `loop.sock_accept` can leave the accepted socket unclosed."""
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(listener, is_readable.set)
+    try:
+        while True:
+            await is_readable.wait()
+            is_readable.clear()
+            with contextlib.suppress(BlockingIOError):
+                return listener.accept()[0]
+    finally:
+        loop.remove_reader(listener)
 
 
 def close_socket(connection: socket.socket, _task: object) -> None:

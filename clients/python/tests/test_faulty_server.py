@@ -3,6 +3,9 @@
 A case is a script. With each server of `faulty_server.py` as its home validator, it must print what
 it prints with an honest one, within its own timeout and in bounded memory. A signed lie must become
 evidence, and no evidence may accuse another validator.
+
+The liar is flagged once, and stays so, which keeps the ledger equal for all cases. So the delay of
+a lie is the time until an honest validator takes its evidence, plus that of this one flag.
 """
 
 import asyncio
@@ -24,7 +27,7 @@ import pytest
 import faulty_server
 import single_read
 from devnet import REPOSITORY, TIMEOUT_S, Devnet, wait_until
-from faulty_server import FAULTY_VALIDATOR, ForgingServer, HonestServer, OldState
+from faulty_server import FAULTY_VALIDATOR, ForgingServer, HonestServer, OldState, get_clock
 from interceptor import Call, Interceptor
 from kiravale import (
     AsyncClient,
@@ -42,6 +45,7 @@ from test_every_call import DIRECTED_RUST_METHODS, LOCAL_COMMANDS, LOCAL_RUST_ME
 Result = TypeVar("Result")
 
 MAX_MEMORY_BYTES = 200 << 20
+MAX_FLAG_DELAY_S = 30
 #: A direct child would start with the peak memory of the test's process.
 MEASURE_MEMORY = """
 import os, sys
@@ -208,8 +212,8 @@ class Ledger:
     def list_convictions(self) -> list[dict[str, object]]:
         return list(json.loads(self.devnet.run_command("evidence", "list", "--json")))
 
-    def run_script(self, server_type: type[HonestServer], script: str) -> tuple[str, bool]:
-        """Returns its output, and whether a signed lie was left without accepted evidence."""
+    def run_script(self, server_type: type[HonestServer], script: str) -> tuple[str, HonestServer]:
+        """Returns its output, and the stopped server."""
         with server_type(self.devnet, self.old_state) as server:
             directory = server.genesis_path.parent
             command = ["timeout", str(TIMEOUT_S), "bash", "-eo", "pipefail", "-c", script]
@@ -231,17 +235,28 @@ class Ledger:
         for data in {it.requests[0].evidence for it in calls}:
             accused = decode_binary(Evidence, data).verify(self.consortium)
             assert (accused, server_type is HonestServer) == ("member-0", False)
-        return result.stdout, server.has_signed_lie and not any(it.responses for it in calls)
+        return result.stdout, server
 
-    def check_case(self, server_type: type[HonestServer], name: str) -> None:
-        """Repeats a read that may have ended before a lie arrived. Each result counts."""
-        deadline = time.monotonic() + TIMEOUT_S
+    def check_case(self, server_type: type[HonestServer], name: str) -> bool:
+        """Returns whether a signed lie has become evidence.
+
+        It repeats a read that may have ended before a lie arrived. Each result counts, and so does
+        all time since the first lie.
+        """
+        lie_time_s = None
         while True:
-            output, lacks_evidence = self.run_script(server_type, SCRIPTS[name])
+            output, server = self.run_script(server_type, SCRIPTS[name])
             assert output == self.expected_outputs[name], f"the output is {output[:300]!r}"
-            if not lacks_evidence:
-                return
-            assert time.monotonic() < deadline, "a signed lie yields no evidence"
+            if server.lie_time_s is None:
+                return False
+            lie_time_s = lie_time_s or server.lie_time_s
+            delay_s = (server.evidence_time_s or get_clock().time_s) - lie_time_s
+            assert delay_s + self.flag_delay_s <= MAX_FLAG_DELAY_S, (
+                f"a signed lie has yielded no evidence for {delay_s:.1f} s, and a flag takes "
+                f"{self.flag_delay_s:.1f} s more"
+            )
+            if server.evidence_time_s:
+                return True
 
     def _read_old_state(self) -> OldState:
         with Interceptor(self.devnet) as proxy:
@@ -254,8 +269,11 @@ class Ledger:
 
     def _convict_faulty_server(self) -> object:
         """Returns the position of the evidence of a signed lie."""
+        assert self.list_convictions() == []
+        start_time_s = get_clock().time_s
         self.set_false_history(True)
         wait_until(lambda: bool(self.devnet.run_command("export") and self.list_convictions()))
+        self.flag_delay_s = get_clock().time_s - start_time_s
         self.set_false_history(False)
         return self.list_convictions()[0]["position"]
 
@@ -317,7 +335,9 @@ def test_every_read_returns_the_true_result(
     ledger.set_false_history(server_type is ForgingServer)
     # With these two, the readers mostly wait.
     is_slow = server_type in [faulty_server.TricklingServer, faulty_server.WithholdingServer]
-    run_cases(lambda name: ledger.check_case(server_type, name), 32 if is_slow else 8)
+    has_evidence = run_cases(lambda it: ledger.check_case(server_type, it), 32 if is_slow else 8)
+    if server_type in [faulty_server.OmittingServer, ForgingServer]:
+        assert any(has_evidence.values()), "no case has got a signed lie"
     assert [it["validator"] for it in ledger.list_convictions()] == [FAULTY_VALIDATOR]
 
 
