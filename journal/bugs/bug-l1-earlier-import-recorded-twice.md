@@ -27,7 +27,14 @@ their earlier id is a public hash of the plaintext.
 | The first page of the first 8 trades (beb73429) | It missed a reordered copy, and a trade that already had a page of records. It caused [K1007](bug-k1007-slow-link-blocks-first-import.md) |
 | Every page of every trade (e393e4c5) | It missed nothing, but downloads those trades' whole history in each import, so K1007 stayed. A file of 10,000 new trades took 8.4 to 8.6 s instead of 0.5 to 0.6 s on one machine (debug against release build) |
 
-Untried: a search that follows the link's rate, only on ledgers that a release before 0.4.0 founded. It would still download that history, unless validators match the text in a new call.
+**Examined by reading, and not built:** the same search, or a refusal of every row with several line ends, only on ledgers with blocks of a release before 0.4.0. Later validators refuse those releases' commands, so that condition is sound.
+
+- A client cannot evaluate it. The registry has protocol 4 for every release up to 0.4.0. Only a block's `inputs_digest` tells them apart, and a client knows the inputs only of a set change, which is alone in its block.
+- That shows whether protocol 5 founded a ledger, and bounds the search by the first set change of protocol 4. But the search would then run on every ledger that exists before this release, for good.
+- There it costs what the second attempt did: f + 1 signed responses for each trade, and the trade's earlier history. K1007's import would take over 32 s instead of 0.3 s.
+- The refusal would end `--import-id` for all multi-line messages on those ledgers, which the manual of 0.4.0 allows.
+
+The changelog of 0.4.0 says never to run such a file again, so we do not charge every import for it. A fix without that cost needs validators that match the text, in a new call.
 
 **Test.** Interrupted imports of the real releases 0.1.0 to 0.3.0 were refused after an upgrade. `a_file_of_release_0_3_0_is_told_from_one_that_shares_its_rows`
 has that release's ids and tags. Also `test_rows_that_release_0_3_0_imported_are_not_recorded_again` and `test_a_converted_copy_of_an_interrupted_earlier_import_is_refused` in
