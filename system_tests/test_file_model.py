@@ -67,6 +67,8 @@ class FileModel:
         self.ledger, self.failed_trades = ledger, set[str]()
         #: For each conflicting row, whether it is an update.
         self.conflicts: dict[str, bool] = {}
+        #: The rows that are not recorded, and the updates that are recorded behind a failure.
+        self.failed_ids = set[str]()
         #: For each stream, its last row, and whether that and its base have succeeded.
         self.last_updates: dict[str, tuple[Row, bool, bool]] = {}
 
@@ -82,15 +84,20 @@ class FileModel:
             result = self.ledger.append_entry(row)
         else:
             result = "refused"
-        is_success = result == "recorded" and has_base
+        is_success = result == "recorded" and has_base and not self.names_failed_row(row)
+        if not is_success:
+            self.failed_ids.add(row.request_id)
         if not is_success and (row.stream or not self.ledger.has_record(row.request_id)):
             self.failed_trades.add(row.trade_id)
         if row.stream:
             self.last_updates[row.stream] = row, is_success, has_base
         return result
 
+    def names_failed_row(self, row: Row) -> bool:
+        return bool(row.stream) and row.after in self.failed_ids
+
     def check_after(self, row: Row) -> bool:
-        if row.after in self.conflicts and (row.stream or self.conflicts[row.after]):
+        if self.names_failed_row(row) or (row.after and self.conflicts.get(row.after)):
             return False
         return row.after is None or self.ledger.has_record(row.after)
 

@@ -364,10 +364,65 @@ def test_updates_chained_by_after_across_trades_share_blocks(devnet: Devnet) -> 
     assert process.returncode == 0, process.stderr
     positions = [it["position"] for it in results]
     assert len(positions) == len(rows) and positions == sorted(set(positions))
+    block_count = count_blocks(devnet, positions)
+    assert block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks"
+
+
+def count_blocks(devnet: Devnet, positions: list[int]) -> int:
     entries = map(json.loads, devnet.run_command("kiravale", "export").splitlines())
     heights = {it["position"]: it["height"] for it in entries}
-    block_count = len({heights[it] for it in positions})
-    assert block_count < len(rows) / 2, f"{len(rows)} rows took {block_count} blocks"
+    return len({heights[it] for it in positions})
+
+
+def build_document_pairs(name: str, count: int) -> list[Row]:
+    """Returns rows of one trade, in which each update names the document before it."""
+    rows = []
+    for update in build_updates(name, count):
+        document = build_row(name, "a\nb")
+        rows += [document, update | {"after": document["request_id"]}]
+    return rows
+
+
+def test_updates_that_name_the_documents_of_their_trade_share_blocks(devnet: Devnet) -> None:
+    """K1012."""
+    process, results = submit_rows(devnet, build_document_pairs("K1012", 200))
+    assert process.returncode == 0, process.stderr
+    positions = [it["position"] for it in results]
+    assert len(positions) == 400 and positions == sorted(set(positions))
+    block_count = count_blocks(devnet, positions)
+    assert block_count < 200, f"200 updates took {block_count} blocks"
+
+
+@pytest.mark.parametrize("payload", ["other", "a\nb", "a\r\nb"], ids=ascii)
+@pytest.mark.parametrize("pair_index", [0, 2])
+@pytest.mark.parametrize("row_distance", [1, 3])
+def test_a_sent_update_follows_another_copy_of_its_document_only_if_the_content_is_equal(
+    devnet: Devnet, payload: str, pair_index: int, row_distance: int
+) -> None:
+    """The look-up precedes the first record, and `gate` holds back the other rows."""
+    name = f"copy-{uuid4().hex}"
+    first, gate, pairs = build_row(f"{name}-first"), build_row(name), build_document_pairs(name, 5)
+    update_index = 2 * pair_index + row_distance
+    document = pairs[2 * pair_index]
+    pairs[2 * pair_index + 1 : 2 * pair_index + 1] = [
+        build_row(name) for _ in range(row_distance - 1)
+    ]
+    rows = [first, build_row(name, after=gate["request_id"]), *pairs]
+    with ThreadPoolExecutor() as pool:
+        run = pool.submit(submit_rows, devnet, rows, f"--timeout-s={TIMEOUT_S}")
+        wait_until(lambda: first["request_id"] in read_positions(devnet))
+        for row in [document | {"payload": payload}, gate]:
+            submit_rows(devnet, [row])[0].check_returncode()
+        process, results = run.result()
+    expected = [
+        payload != "other" or (row is not document and index < update_index)
+        for index, row in enumerate(pairs)
+    ]
+    assert [it["position"] is not None for it in results[2:]] == expected, process.stderr
+    positions = read_positions(devnet)
+    assert [it["request_id"] in positions for it in pairs] == [
+        is_recorded or row is document for row, is_recorded in zip(pairs, expected, strict=True)
+    ]
 
 
 @pytest.mark.parametrize("is_same_trade", [False, True])
@@ -388,3 +443,27 @@ def test_an_update_fails_behind_a_conflict_that_arises_during_the_run(
             submit_rows(devnet, [row])[0].check_returncode()
         process, results = run.result()
     assert "conflict_position" in results[-2] and results[-1]["position"] is None, process.stderr
+
+
+@pytest.mark.parametrize("is_same_trade", [False, True])
+@pytest.mark.parametrize("row_distance", [0, 3000])
+def test_no_update_builds_on_a_recorded_update_whose_after_is_a_conflict(
+    devnet: Devnet, is_same_trade: bool, row_distance: int
+) -> None:
+    """K1017. With `row_distance`, each named row has its result before its successor is read."""
+    name = uuid4().hex
+    invoice = build_row(name if is_same_trade else f"{name}-invoice", "USD 100")
+    approval = build_row(name, stream=name, expected_version=0, after=invoice["request_id"])
+    assert submit_rows(devnet, [invoice, approval])[0].returncode == 0
+    successors = [
+        build_row(name),
+        build_row(f"{name}-stream", stream=name, expected_version=1),
+        build_row(f"{name}-after", stream=f"{name}-after", after=approval["request_id"]),
+    ]
+    gaps = [[build_row(f"{name}-{it}") for it in range(row_distance)] for _ in range(2)]
+    rows = [invoice | {"payload": "USD 900"}, *gaps[0], approval, *gaps[1], *successors]
+    process, results = submit_rows(devnet, rows)
+    expected = [False, *[True] * (2 * row_distance + 1), False, False, False]
+    assert [it["position"] is not None for it in results] == expected, process.stderr
+    process, results = submit_rows(devnet, [invoice, approval, *successors])
+    assert [it["is_new"] for it in results] == [False, False, True, True, True], process.stderr

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_update_fails_behind_a_conflict_that_arises_during_the_run` in `system_tests/test_row_results.py`, which fails without the fix.
 
-**Cost.** An update whose `after` is a row without streams is sent one commit later, and so are the next rows of its trade. Unmeasured.
+**Cost.** An update whose `after` is a row without streams of another trade can be sent one commit later, and so are the next rows of its trade. Within one trade that was K1012, which is fixed.

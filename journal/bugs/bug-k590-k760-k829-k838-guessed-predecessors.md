@@ -30,7 +30,7 @@ at most once a second, and fails the request from the ledger alone. Every replic
 | `after` names only an id in the SDKs too | The pipeline that the manual advised would lose its protection against a changed predecessor (L24), and the third update behind a rejection would wait for its expiry |
 | Only a pending call gives `after` its content | The outcome would depend on whether the conflict arrived before the next call. So a client keeps its last 65,536 to 131,072 failed ids |
 | The same memory in the gateway | The answer would depend on the replica |
-| Remember an invalid or unsigned call too | It says nothing about the ledger, and another caller's mistake would refuse a valid successor |
+| Fail the successor of an invalid or unsigned call at once | That call says nothing about the ledger. Its content is compared instead ([K1021](bug-k1021-k1022-invalid-calls.md)) |
 | Among competitors in a batch or file, build on the winner | "Cancel, amend, pay as amended" would pay on the cancellation. The preceding update is the predecessor |
 
 **Tests.** `random_pipelines_get_true_outcomes_and_build_only_on_what_they_state` (`node/src/api/tests/pipeline_programs.rs`; `KIRAVALE_SEED_COUNT` gives more seeds),

@@ -1,9 +1,11 @@
 """Records with conditions."""
 
 import asyncio
+import gc
 import itertools
 import pickle
 import time
+import weakref
 from collections.abc import Awaitable
 from dataclasses import replace
 from typing import Any
@@ -403,6 +405,56 @@ def test_an_update_does_not_start_a_cancelled_call(devnet: Devnet) -> None:
     source, withdrawn = build_record(), build_record()
     update = replace(build_record(StreamUpdate("cancelled", 0)), after=source.request_id)
     asyncio.run(submit_records())
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_no_call_starts_a_cancelled_task_that_has_not_run(devnet: Devnet, is_named: bool) -> None:
+    """K1018."""
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            task = asyncio.ensure_future(client.submit_many([withdrawn, source]))
+            task.cancel()
+            await client.submit(update if is_named else source)
+            # It is a conflict if the cancelled record is in the ledger.
+            await client.submit(replace(withdrawn, payload=b"other"))
+
+    source, withdrawn = build_record(), build_record()
+    update = replace(build_record(StreamUpdate("unstarted", 0)), after=source.request_id)
+    asyncio.run(submit_records())
+
+
+def test_after_names_the_last_of_several_calls_that_have_not_run(devnet: Devnet) -> None:
+    async def submit_records() -> list[object]:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            retry, changed = client.submit(source), client.submit(replace(source, payload=b""))
+            calls = [retry, client.submit(update)]
+            outcomes = await asyncio.gather(*calls, return_exceptions=True)
+            changed.close()
+            return list(outcomes)
+
+    source = build_record()
+    update = replace(build_record(StreamUpdate("several calls", 0)), after=source.request_id)
+    assert isinstance(asyncio.run(submit_records())[1], PredecessorFailedError)
+
+
+def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
+    """K1019."""
+
+    async def submit_record() -> None:
+        client = AsyncClient(devnet.read_consortium(), devnet.read_signer())
+        reference, task = weakref.ref(client), asyncio.create_task(client.submit(build_record()))
+        await task
+        del client
+        assert reference() is None
+
+    gc.disable()
+    try:
+        asyncio.run(submit_record())
+    finally:
+        gc.enable()
 
 
 def test_an_earlier_lazy_call_does_not_hide_the_last_call_of_its_id(devnet: Devnet) -> None:

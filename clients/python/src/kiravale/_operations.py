@@ -117,9 +117,12 @@ class Session:
         try:
             return list(map(_values.encode_record, records))
         except (TypeError, FormatError):
-            unsent = [it for it in records if isinstance(it, Record)]
-            self.native.fail_records(list(map(_values.encode_unsent_record, unsent)))
+            self.fail_records([it for it in records if isinstance(it, Record)])
             raise
+
+    def fail_records(self, records: list[Record]) -> None:
+        """Counts `records` as calls that were cancelled before they were signed."""
+        self.native.fail_records(list(map(_values.encode_unsent_record, records)))
 
     def skip_failed_records(self, request_ids: UUID | Iterable[UUID]) -> None:
         if isinstance(request_ids, UUID):

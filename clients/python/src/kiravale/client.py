@@ -1,7 +1,6 @@
 """The asynchronous client."""
 
 import asyncio
-import contextlib
 import inspect
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
@@ -47,9 +46,9 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
-        #: The coroutine of the last call of each id without streams, and what starts that call.
+        #: The coroutine of the last call of each id without streams, and its unsent records.
         self._lazy_calls = WeakValueDictionary[UUID, Coroutine[Any, Any, Any]]()
-        self._lazy_starts = WeakKeyDictionary[Coroutine[Any, Any, Any], Callable[[], object]]()
+        self._lazy_records = WeakKeyDictionary[Coroutine[Any, Any, Any], dict[UUID, Record]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -197,15 +196,13 @@ class AsyncClient:
         records: Iterable[Record],
     ) -> Coroutine[Any, Any, T]:
         """`start_call` takes `records`, and returns a function that waits for the result."""
-        wait_for_result: Callable[[], Awaitable[T]] | None = None
 
-        def start_once() -> Callable[[], Awaitable[T]]:
-            nonlocal wait_for_result
-            wait_for_result = wait_for_result or start_call(records)
-            return wait_for_result
+        async def await_result(wait_for_result: Callable[[], Awaitable[T]]) -> T:
+            return await wait_for_result()
 
-        async def run_call() -> T:
-            return await start_once()()
+        async def run_lazy_call() -> T:
+            unsent_records.clear()
+            return await start_call(records)()
 
         async def raise_error(error: Exception) -> T:
             raise error
@@ -217,29 +214,31 @@ class AsyncClient:
             if not isinstance(records, Collection):
                 records = check_iterable("records", records)
             valid_records = [it for it in records if isinstance(it, Record)]
-            request_ids = [it.request_id for it in valid_records if isinstance(it.request_id, UUID)]
-            self._start_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
+            unsent_records = {
+                it.request_id: it for it in valid_records if isinstance(it.request_id, UUID)
+            }
+            self._register_lazy_records(it.after for it in valid_records if it.streams)
             if is_eager or any(it.streams for it in valid_records):
-                start_once()
-                return run_call()
+                for request_id in unsent_records:
+                    self._lazy_calls.pop(request_id, None)
+                return await_result(start_call(records))
         except Exception as error:
             return raise_error(error)
-        coroutine = run_call()
-        self._lazy_starts[coroutine] = start_once
-        self._lazy_calls.update(dict.fromkeys(request_ids, coroutine))
+        coroutine = run_lazy_call()
+        self._lazy_records[coroutine] = unsent_records
+        self._lazy_calls.update(dict.fromkeys(unsent_records, coroutine))
         return coroutine
 
-    def _start_lazy_calls(self, request_ids: Iterable[object]) -> None:
-        """Starts the earlier calls of `request_ids`, unless they were cancelled.
+    def _register_lazy_records(self, request_ids: Iterable[object]) -> None:
+        """Makes an update compare the ledger with the unstarted calls of `request_ids`.
 
-        The calls of one id must start in their order, and before an update that names that id.
+        They are not sent, because the task of such a coroutine may be cancelled already.
         """
-        for request_id in request_ids:
-            call = self._lazy_calls.pop(request_id, None) if isinstance(request_id, UUID) else None
+        for request_id in (it for it in request_ids if isinstance(it, UUID)):
+            call = self._lazy_calls.pop(request_id, None)
             if call and inspect.getcoroutinestate(call) == inspect.CORO_CREATED:
-                # The coroutine of that call raises the same error.
-                with contextlib.suppress(Exception):
-                    self._lazy_starts[call]()
+                record = self._lazy_records[call].get(request_id)
+                self._session.fail_records([record] if record else [])
 
     def _queue_record(
         self, record: Record

@@ -108,16 +108,22 @@ impl Client {
     ) -> Submission {
         let (caller, submission): (oneshot::Sender<Outcome>, _) = Submission::open_channel();
         let mut lifetime = self.0.lifetime.subscribe();
+        let chains = self.0.chains.clone();
         self.0.chains.runtime.spawn(async move {
             let outcome = tokio::select! {
                 biased;
                 outcome = attempt => outcome,
                 _ = lifetime.changed() => Err(Error::Closed),
             };
+            // The caller may name it in an `after` once it has the certificate.
+            let has_diverged = outcome.is_ok() && !rows.await_results().await;
+            if let (Ok(certificate), true) = (&outcome, has_diverged) {
+                chains.add_diverged_row(certificate.entry.request.get_key().request_id);
+            }
             // The caller may have dropped its submission.
             let _ = caller.send(outcome.clone());
             // A row that has failed early must not let a later competitor overtake the rows before it.
-            let has_diverged = !rows.await_results().await && outcome.is_ok();
+            rows.await_results().await;
             result_sender.publish_outcome(&outcome, has_diverged.then_some(&Refusal::Diverged));
             drop(permit);
         });

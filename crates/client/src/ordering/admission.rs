@@ -219,7 +219,6 @@ impl Admission {
             match result {
                 UpdateResult::Recorded(versions) => self.source_versions = Some(versions),
                 UpdateResult::Diverged => return Err(Refusal::Diverged),
-                UpdateResult::Invalid => self.named_call = self.find_call(self.get_after()),
                 // Another client may have recorded the id since.
                 UpdateResult::Absent(_)
                     if !was_pending && self.find_entry(self.get_after()).await?.is_some() =>
@@ -229,7 +228,9 @@ impl Admission {
                 UpdateResult::Absent(_) | UpdateResult::Rejected => {
                     return Err(Refusal::Failed(Error::PredecessorFailed));
                 }
-                UpdateResult::Undecided(_) => _ = self.await_source().await?,
+                UpdateResult::Undecided(_) | UpdateResult::Invalid(_) => {
+                    _ = self.await_source().await?
+                }
             }
         }
         Ok(self.source_versions.clone())
@@ -360,28 +361,33 @@ impl Admission {
             delay = RETRY_DELAY.min(delay + if is_next { delay / 4 } else { delay });
         };
         drop(waiter);
-        if self.named_call.is_some() {
-            self.check_content(after).await?;
-        }
+        self.check_content(after).await?;
         let committee = identity.consortium.get_committee();
         let versions =
             Versions::read_request(&source.entry.request, &self.record.streams, &committee);
         Ok(self.source_versions.insert(versions).clone())
     }
 
-    /// Fails if the ledger holds other content than the client's last call with the recorded id `after`, or
-    /// than a call that it builds on.
+    /// Fails if the ledger holds other content than the call that the recorded id `after` names, or than a call
+    /// that it builds on.
     async fn check_content(&self, after: RequestId) -> Result<(), Refusal> {
         let (mut request_ids, mut visited_ids) = (vec![after], HashSet::from([after]));
         while let Some(request_id) = request_ids.pop() {
-            let result = match self.find_call(request_id) {
+            // The result of a later call with the id `after` may have replaced that of the named one.
+            let call = match request_id == after {
+                true => self.named_call.clone(),
+                false => self.find_call(request_id),
+            };
+            let result = match call {
                 Some(NamedCall::Pending(call)) => call.result.clone().await,
                 Some(NamedCall::Completed(result)) => result,
                 None => continue,
             };
             let content = match result {
                 UpdateResult::Diverged => return Err(Refusal::Diverged),
-                UpdateResult::Absent(content) | UpdateResult::Undecided(content) => content,
+                UpdateResult::Absent(content)
+                | UpdateResult::Undecided(content)
+                | UpdateResult::Invalid(content) => content,
                 _ => continue,
             };
             let identity = &self.chains.reader.pool.identity;

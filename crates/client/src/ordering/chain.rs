@@ -61,8 +61,18 @@ struct Entry {
     /// If present, it has the current `dependency`.
     signed: Option<SignedRequest>,
     is_sent: bool,
+    /// Present until the row that its `after` names is known to admit it.
+    confirmation: Option<Box<Confirmation>>,
     /// Those of the first call and of its retries.
     callers: Vec<oneshot::Sender<Outcome>>,
+}
+
+/// The state of an update between [`Chain::await_confirmation`] and [`Chain::confirm_entry`].
+struct Confirmation {
+    /// The named row, if it is an earlier entry. Only while that is pending does a link cover its content.
+    source_id: Option<RequestId>,
+    /// The update's own record. Its entry stays, so that no successor passes it.
+    certificate: Option<CommitCertificate>,
 }
 
 /// What the ledger must hold before a request. It implies that all earlier entries are recorded.
@@ -175,6 +185,7 @@ impl Chain {
             is_recorded: false,
             signed: None,
             is_sent: false,
+            confirmation: None,
             callers: vec![caller],
         };
         self.sent_end = self.sent_end.min(number);
@@ -195,6 +206,21 @@ impl Chain {
         let entry = self.entries.get_mut(&number).expect("it is the last entry");
         entry.dependency = link.unwrap_or(Dependency { after: Some(generate_label()), hint: None });
         (entry.has_unique_after, self.has_updates) = (true, true);
+    }
+
+    /// Makes the last entry `number` fail its successors unless [`Chain::confirm_entry`] is called, also if it
+    /// is recorded. `after` is the id of the row that decides that.
+    pub fn await_confirmation(&mut self, number: u64, after: RequestId) {
+        let source_id = self.is_pending(&after).then_some(after);
+        let entry = self.entries.get_mut(&number).expect("it is the last entry");
+        entry.confirmation = Some(Box::new(Confirmation { source_id, certificate: None }));
+    }
+
+    pub fn confirm_entry(&mut self, number: u64) {
+        let confirmation = self.entries.get_mut(&number).and_then(|it| it.confirmation.take());
+        if let Some(certificate) = confirmation.and_then(|it| it.certificate) {
+            self.complete_entry(number, Ok(certificate));
+        }
     }
 
     /// Makes the pending entry `number` get a new `after`. Another copy of its predecessor is recorded.
@@ -242,7 +268,10 @@ impl Chain {
     pub fn take_sendable_request(&mut self) -> Option<(u64, u64, &SignedRequest)> {
         let first_number = *self.entries.keys().next()?;
         for (&number, entry) in self.entries.range_mut(self.sent_end..) {
-            if entry.has_random_label() && number != first_number {
+            let source_id = entry.confirmation.as_ref().and_then(|it| it.source_id);
+            if entry.has_random_label() && number != first_number
+                || !entry.is_sent && source_id.is_some_and(|id| !self.numbers.contains_key(&id))
+            {
                 return None;
             }
             let signed = entry.signed.as_ref()?;
@@ -254,8 +283,13 @@ impl Chain {
         None
     }
 
-    /// Removes an entry and, unless it is recorded, all later ones.
+    /// Removes an entry and, unless it is recorded, all later ones. A recorded one awaits its confirmation.
     pub fn complete_entry(&mut self, number: u64, result: Result<CommitCertificate, Error>) {
+        let confirmation = self.entries.get_mut(&number).and_then(|it| it.confirmation.as_mut());
+        if let (Some(confirmation), Ok(certificate)) = (confirmation, &result) {
+            confirmation.certificate = Some(certificate.clone());
+            return;
+        }
         let Some(entry) = self.entries.remove(&number) else { return };
         // After a conflict, the versions that later records expect would be those of other records.
         let has_updates = entry.update.is_some();

@@ -103,6 +103,8 @@ struct State {
     chains: HashMap<ChainKey, Chain>,
     updates: UpdateIndex,
     rows: BatchOrder,
+    /// The rows that are recorded although a row that they build on is not.
+    diverged_row_ids: HashSet<RequestId>,
     ordered_streams: OrderedStreams,
     refused_updates: RefusedUpdates,
     last_number: u64,
@@ -155,7 +157,7 @@ impl Chains {
     /// Registers a call, whose chain sends an outcome to `caller`. The `after` of a row may be `named_row`.
     pub fn add_call(
         self: &Arc<Self>,
-        scope: Scope,
+        mut scope: Scope,
         record: &Record,
         named_row: Option<PendingRow>,
         caller: oneshot::Sender<Outcome>,
@@ -181,18 +183,27 @@ impl Chains {
             return AddedCall { entry, validity, update };
         }
         let key = ChainKey::Trade(record.trade_id.as_str().into());
-        if !record.streams.is_empty() {
+        let named_row = named_row.map(|row| {
+            let link = self.await_recorded_link(record, row.recorded_link);
+            (row.trade_id, row.is_successor_recorded, link)
+        });
+        if !record.streams.is_empty()
+            && let Scope::Row { is_refused, .. } = &mut scope
+        {
+            *is_refused |= record.after.is_some_and(|id| state.diverged_row_ids.contains(&id));
             let sender =
                 state.updates.insert_call(state.last_number, record.clone().into(), None, self);
-            let rows = RowPredecessors::find_rows(&state.rows, record);
+            let mut rows = RowPredecessors::find_rows(&state.rows, record);
+            rows.is_refused = *is_refused;
+            rows.named_row = named_row.as_ref().map(|it| it.2.clone());
             prerequisites.set_rows(&rows, state.chains.get(&key));
             state.rows.prune_streams();
             state.rows.insert_call(&record.streams, &sender.call);
             update = Some((sender, rows));
         }
         let mut entry = self.add_entry(state, key, scope, record, prerequisites, caller);
-        if let (Some(entry), Some(after), Some(row)) = (&mut entry, record.after, named_row) {
-            self.link_row(state, entry, after, row);
+        if let (Some(entry), Some(row)) = (&mut entry, named_row) {
+            self.link_row(state, entry, record, row);
         }
         AddedCall { entry, validity: record.check_after(), update }
     }
@@ -230,7 +241,7 @@ impl Chains {
         let validity = record.check_after().and(record.check_version_source(has_base));
         batch.insert_call(&record.streams, &sender.call);
         if validity.is_err() {
-            sender.publish_result(UpdateResult::Invalid);
+            sender.publish_result(UpdateResult::Invalid(sender.build_content()));
         }
         validity.map(|()| (admission, sender))
     }

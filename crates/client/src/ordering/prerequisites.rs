@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use kiravale_types::RequestId;
 use tokio::sync::oneshot;
 
 use super::BatchOrder;
 use super::chain::Chain;
+use super::row_links::RecordedLink;
 use super::updates::{UpdateCall, UpdateResult};
 use crate::Record;
 use crate::outcome::Outcome;
@@ -17,16 +17,19 @@ pub(crate) struct Prerequisites {
     /// The outcomes of earlier entries of its chain. A failure of those removes it from the chain.
     pub(super) earlier_outcomes: Vec<oneshot::Receiver<Outcome>>,
     /// The result of the row that its `after` names: see [`super::PendingRow`].
-    pub(super) named_row: Option<oneshot::Receiver<RequestId>>,
+    pub(super) named_row: Option<RecordedLink>,
     /// The rows that are not in its chain.
     rows: RowPredecessors,
 }
 
-/// The rows that precede one in its streams.
+/// The rows that precede an update in its streams, and the one that its `after` names.
 #[derive(Default)]
 pub(crate) struct RowPredecessors {
     competitors: Vec<Arc<UpdateCall>>,
     bases: Vec<Arc<UpdateCall>>,
+    pub(super) named_row: Option<RecordedLink>,
+    /// Whether the row that its `after` names had failed when its call began.
+    pub(super) is_refused: bool,
 }
 
 impl Prerequisites {
@@ -43,7 +46,7 @@ impl Prerequisites {
             _ = outcome.await;
         }
         if let Some(recorded_link) = self.named_row
-            && recorded_link.await.is_err()
+            && recorded_link.await.is_none()
         {
             return false;
         }
@@ -59,6 +62,7 @@ impl Prerequisites {
         self.rows = RowPredecessors {
             competitors: select_calls(&rows.competitors),
             bases: select_calls(&rows.bases),
+            ..RowPredecessors::default()
         };
     }
 }
@@ -73,12 +77,15 @@ impl RowPredecessors {
         rows
     }
 
-    /// Waits for all of them, and returns whether the ledger holds the content of each base.
+    /// Waits for all of them, and returns whether the ledger holds the content of each that the update builds on.
     pub async fn await_results(&self) -> bool {
         for competitor in &self.competitors {
             competitor.result.clone().await;
         }
-        let mut has_bases = true;
+        let mut has_bases = !self.is_refused;
+        if let Some(recorded_link) = self.named_row.clone() {
+            has_bases &= recorded_link.await.is_some();
+        }
         for base in &self.bases {
             has_bases &= matches!(base.result.clone().await, UpdateResult::Recorded(_));
         }

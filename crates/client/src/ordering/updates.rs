@@ -1,6 +1,7 @@
 //! The calls that a stream update can build on, and what their results mean for it.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -35,8 +36,8 @@ pub(super) enum UpdateResult {
     Absent(Arc<Content>),
     /// The call, or one that it builds on, was unsigned, unsent or cancelled, and so says nothing about the ledger.
     Undecided(Arc<Content>),
-    /// The record cannot be recorded, so a corrected one may have its id.
-    Invalid,
+    /// The SDK or the validators have refused the record, so a corrected one may have its id.
+    Invalid(Arc<Content>),
 }
 
 /// What a call that is not recorded has stated. Another client may record its id.
@@ -78,10 +79,10 @@ pub(super) enum NamedCall {
 /// What one client keeps of its calls, with or without streams.
 #[derive(Default)]
 pub(super) struct UpdateIndex {
-    /// The last call with each id, until it has a result.
-    pending_calls: HashMap<RequestId, Arc<UpdateCall>>,
-    /// The number and result of the last valid call with each id, unless that is `Recorded`.
-    failures: RecentMap<RequestId, (u64, UpdateResult)>,
+    /// The calls with each id, by number, until they or a later one have a result.
+    pending_calls: HashMap<RequestId, Vec<Arc<UpdateCall>>>,
+    /// The result of the last call with each id, unless that is `Recorded`.
+    failures: RecentMap<RequestId, UpdateResult>,
     /// It saves the look-up of an `after` that is a recorded update.
     recorded_versions: RecentMap<RequestId, Versions>,
     pub batch_calls: BatchCalls,
@@ -99,8 +100,6 @@ pub(crate) struct ResultSender {
     conditional_call: Option<ConditionalCall>,
     /// Present once `record` has no payload.
     payload_digest: Option<Digest>,
-    /// The pending call with the same id that this one hides, unless it is invalid.
-    hidden_call: Option<Arc<UpdateCall>>,
     progress: watch::Sender<Progress>,
     result: Option<oneshot::Sender<UpdateResult>>,
 }
@@ -131,7 +130,8 @@ impl Versions {
 }
 
 impl Content {
-    /// Returns whether the record of `certificate` has this content.
+    /// Returns whether the record of `certificate` has this content. An invalid trade id equals any other,
+    /// because only its correction can be recorded.
     pub fn is_recorded_in(&self, certificate: CommitCertificate, identity: &Identity) -> bool {
         let Identity { consortium, config, .. } = identity;
         let request = &certificate.entry.request;
@@ -139,15 +139,15 @@ impl Content {
             Some(_) => consortium.decrypt_payload(request, &config.encryption_keys).ok(),
             None => Some(Bytes::copy_from_slice(request.get_payload())),
         };
-        payload.filter(|it| Digest::hash_bytes(it) == self.payload_digest).is_some_and(|payload| {
-            compare_content(
-                &Record { payload, ..self.record.clone() },
-                identity,
-                false,
-                certificate,
-            )
-            .is_ok()
-        })
+        let Some(payload) = payload.filter(|it| Digest::hash_bytes(it) == self.payload_digest)
+        else {
+            return false;
+        };
+        let mut record = Record { payload, ..self.record.clone() };
+        if record.kind.check_trade_id(&record.trade_id).is_err() {
+            record.trade_id = request.get_trade_id().into();
+        }
+        compare_content(&record, identity, false, certificate).is_ok()
     }
 }
 
@@ -158,13 +158,13 @@ impl UpdateIndex {
             + self.conditional_updates.get_pending_count()
     }
 
-    /// Returns the last valid call with `request_id`. A pending one must precede the call `end_number`.
+    /// Returns the last call with `request_id`. A pending one must precede the call `end_number`.
     pub fn find_call(&self, request_id: RequestId, end_number: u64) -> Option<NamedCall> {
-        if let Some(call) = self.pending_calls.get(&request_id).filter(|it| it.number < end_number)
-        {
+        let calls = self.pending_calls.get(&request_id).into_iter().flatten();
+        if let Some(call) = calls.rev().find(|it| it.number < end_number) {
             return Some(NamedCall::Pending(call.clone()));
         }
-        let failure = self.failures.get_value(&request_id).map(|it| it.1);
+        let failure = self.failures.get_value(&request_id);
         let find_record =
             || self.recorded_versions.get_value(&request_id).map(UpdateResult::Recorded);
         failure.or_else(find_record).map(NamedCall::Completed)
@@ -189,13 +189,13 @@ impl UpdateIndex {
             after: record.after,
             versions: Versions(record.streams.iter().map(get_version).collect()),
             progress,
-            result: result.then(|it| ready(it.unwrap_or(UpdateResult::Invalid))).boxed().shared(),
+            result: result.then(|it| ready(it.unwrap_or(UpdateResult::Diverged))).boxed().shared(),
         });
-        let (mut hidden_call, mut conditional_call) = (None, None);
+        let mut conditional_call = None;
         if let Some(batch_number) = batch_number {
             self.batch_calls.insert_call(batch_number, &call);
             conditional_call = self.conditional_updates.insert_call(&record);
-            hidden_call = self.pending_calls.insert(record.request_id, call.clone());
+            self.pending_calls.entry(record.request_id).or_default().push(call.clone());
         }
         ResultSender {
             chains: chains.clone(),
@@ -205,21 +205,21 @@ impl UpdateIndex {
             batch_number,
             conditional_call,
             payload_digest: None,
-            hidden_call,
             progress: progress_sender,
             result: Some(result_sender),
         }
     }
 
+    /// The result of a call supersedes all earlier ones with its id, whose results are then ignored.
     fn store_result(&mut self, call: &UpdateCall, result: &UpdateResult) {
-        // Only the result of a later valid call removes the id of a pending one.
-        if !self.pending_calls.contains_key(&call.request_id)
-            || self.failures.get_value(&call.request_id).is_some_and(|it| it.0 > call.number)
-        {
-            return;
+        let Entry::Occupied(mut entry) = self.pending_calls.entry(call.request_id) else { return };
+        let calls = entry.get_mut();
+        let Ok(index) = calls.binary_search_by_key(&call.number, |it| it.number) else { return };
+        calls.drain(..=index);
+        if calls.is_empty() {
+            entry.remove();
         }
         match result {
-            UpdateResult::Invalid => {}
             UpdateResult::Recorded(versions) => {
                 self.failures.remove_value(&call.request_id);
                 if !call.versions.0.is_empty() {
@@ -230,7 +230,7 @@ impl UpdateIndex {
                 if !matches!(result, UpdateResult::Undecided(_)) {
                     self.recorded_versions.remove_value(&call.request_id);
                 }
-                self.failures.insert_value(call.request_id, (call.number, result.clone()));
+                self.failures.insert_value(call.request_id, result.clone());
             }
         }
     }
@@ -288,7 +288,7 @@ impl ResultSender {
                 | Error::Unauthenticated { .. }
                 | Error::EarlierCallPending,
             ) => UpdateResult::Undecided(self.build_content()),
-            Err(_) => UpdateResult::Invalid,
+            Err(_) => UpdateResult::Invalid(self.build_content()),
         }
     }
 
@@ -302,19 +302,11 @@ impl ResultSender {
             index.conditional_updates.complete_call(conditional_call, &self.record, is_recorded);
         }
         index.store_result(call, &result);
-        if index.pending_calls.get(&call.request_id).is_some_and(|it| it.number == call.number) {
-            let is_pending = |it: &Arc<UpdateCall>| it.result.clone().now_or_never().is_none();
-            let is_invalid = matches!(result, UpdateResult::Invalid);
-            match self.hidden_call.take().filter(|it| is_invalid && is_pending(it)) {
-                Some(hidden_call) => index.pending_calls.insert(call.request_id, hidden_call),
-                None => index.pending_calls.remove(&call.request_id),
-            };
-        }
-        // Under the lock, so that a call has a result exactly when no index lists it as pending.
+        // Under the lock, so that no index lists a call with a result as pending.
         _ = sender.send(result);
     }
 
-    fn build_content(&self) -> Arc<Content> {
+    pub(super) fn build_content(&self) -> Arc<Content> {
         Arc::new(Content {
             record: Record { payload: Bytes::new(), ..Record::clone(&self.record) },
             payload_digest: (self.payload_digest)
@@ -329,7 +321,7 @@ impl Drop for ResultSender {
         if self.result.is_some() {
             let result = match self.record.kind.check_trade_id(&self.record.trade_id) {
                 Ok(()) => UpdateResult::Undecided(self.build_content()),
-                Err(_) => UpdateResult::Invalid,
+                Err(_) => UpdateResult::Invalid(self.build_content()),
             };
             self.publish_result(result);
         }

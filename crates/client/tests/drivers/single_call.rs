@@ -52,8 +52,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         "start_linked_row" => {
             let (sender, recorded_link) = tokio::sync::oneshot::channel();
             _ = sender.send(request.compute_link());
-            let named_row =
-                kiravale_client::PendingRow { trade_id: trade_id.into(), recorded_link };
+            let named_row = kiravale_client::PendingRow {
+                trade_id: trade_id.into(),
+                is_successor_recorded: false,
+                recorded_link,
+            };
             let row = record.with_after(request_key.request_id);
             client.start_linked_row(row, false, named_row).await?.await?;
         }

@@ -803,6 +803,18 @@ async fn an_after_admits_an_append_behind_a_failure_only_if_it_updates_that_stre
     assert_outcomes(&outcomes, "StreamRejected VersionSource VersionSource Ok");
 }
 
+#[tokio::test]
+async fn after_covers_the_content_of_a_cancelled_call_whatever_a_later_call_records() {
+    let cluster = Cluster::start().await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    client.start_batch().fail_record(change_payload(&document));
+    let update = build_record(&[("title", 0)]).with_after(document.request_id);
+    let update = client.start_batch().add_record(update);
+    wait_for(client.submit(document)).await.unwrap();
+    let outcome = wait_for(async { update.start_submission().await?.await }).await;
+    assert_outcomes(&[outcome], "PredecessorFailed");
+}
+
 /// K1002.
 #[tokio::test]
 async fn the_late_conflict_of_a_superseded_call_fails_no_update() {
@@ -818,4 +830,62 @@ async fn the_late_conflict_of_a_superseded_call_fails_no_update() {
         let update = build_record(&[(&format!("title-{index}"), 0)]).with_after(record.request_id);
         assert_outcomes(&submit_all(&client, &[update]).await, "Ok");
     }
+}
+
+/// K1022.
+#[tokio::test]
+async fn invalid_calls_with_its_id_do_not_hide_the_conflict_of_a_pending_call() {
+    let cluster = Cluster::start().await;
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let (client, document) = (cluster.create_client(0), build_record(&[]));
+        wait_for(cluster.create_client(0).submit(document.clone())).await.unwrap();
+        let invalid = invalidate_record(&change_payload(&document));
+        let mut calls = [change_payload(&document), invalid.clone(), invalid]
+            .map(|record| Some(client.start_batch().add_record(record)));
+        for index in order {
+            let call = calls[index].take().unwrap();
+            let outcome = wait_for(async { call.start_submission().await?.await }).await;
+            assert_outcomes(&[outcome], if index == 0 { "Conflict" } else { "Invalid" });
+        }
+        let update = build_record(&[(&format!("{order:?}"), 0)]).with_after(document.request_id);
+        assert_outcomes(&submit_all(&client, &[update]).await, "PredecessorFailed");
+    }
+}
+
+/// K1021.
+#[tokio::test]
+async fn after_covers_the_content_of_an_invalid_call() {
+    let cluster = Cluster::start().await;
+    for submits_in_turn in [false, true] {
+        let (client, document) = (cluster.create_client(0), build_record(&[]));
+        wait_for(client.submit(document.clone())).await.unwrap();
+        let revision = Record { payload: vec![0; 300_000].into(), ..document.clone() };
+        let name = format!("title-{submits_in_turn}");
+        let update = build_record(&[(&name, 0)]).with_after(document.request_id);
+        let records = [revision, update.clone()];
+        let outcomes = match submits_in_turn {
+            true => submit_in_turn(&client, &records).await,
+            false => submit_all(&client, &records).await,
+        };
+        assert_outcomes(&outcomes, "Invalid PredecessorFailed");
+        assert_outcomes(&submit_all(&client, &[document, update]).await, "Ok Ok");
+    }
+}
+
+/// K1022.
+#[tokio::test]
+async fn an_invalid_call_does_not_revive_the_conflict_of_a_superseded_call() {
+    let cluster = Cluster::start().await;
+    let (client, document) = (cluster.create_client(0), build_record(&[]));
+    let draft = client.start_batch().add_record(change_payload(&document));
+    wait_for(client.submit(document.clone())).await.unwrap();
+    let invalid = client.start_batch().add_record(invalidate_record(&document));
+    for (call, expected) in [(draft, "Conflict"), (invalid, "Invalid")] {
+        assert_outcomes(
+            &[wait_for(async { call.start_submission().await?.await }).await],
+            expected,
+        );
+    }
+    let update = build_record(&[("title", 0)]).with_after(document.request_id);
+    assert_outcomes(&submit_all(&client, &[update]).await, "Ok");
 }

@@ -1,4 +1,4 @@
-//! Decides when a row is sent whose `after` names a row of another trade that may still fail.
+//! Decides when a row is sent whose `after` names a row that may still fail.
 //!
 //! A refused row has no entry, so validators would let its successor wait until that expires. And a row that
 //! was sent with that id could commit later, once its `after` is recorded by other means, so it could not be
@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::row_states::RowState;
 
-/// Further rows are linked only once this many have their results. If another run records one of them first, each
+/// Further rows are linked across trades only once this many have their results. If another run records one of them first, each
 /// later one takes a commit of its own, and must not expire meanwhile.
 const MAX_LINK_COUNT: usize = 128;
 
@@ -32,7 +32,7 @@ pub struct Admission<'a, T> {
     is_release_due: bool,
     /// For each trade, the number of its rows that may fail or have failed.
     fallible_counts: HashMap<String, usize>,
-    /// The linked rows without a result.
+    /// The rows without a result that are linked to another trade.
     linked_ids: HashSet<RequestId>,
     /// The rows that were linked since `linked_ids` was empty.
     link_count: usize,
@@ -114,9 +114,10 @@ impl<'a, T> Admission<'a, T> {
             return Some(AdmittedRow { record, is_refused: false, named_row: None, data });
         }
         let Record { request_id, trade_id, streams, .. } = &record;
-        // A request whose id has an entry gets that, whatever its `after` is.
-        let after = record.after.filter(|_| state == RowState::Absent);
-        let is_update = !streams.is_empty();
+        let (is_update, is_absent) = (!streams.is_empty(), state == RowState::Absent);
+        // A request whose id has an entry gets that, whatever its `after` is. But no row may build on a
+        // recorded update whose `after` fails.
+        let after = record.after.filter(|_| is_absent || is_update && state == RowState::Recorded);
         let predecessor = after.and_then(|id| self.predecessors.get_mut(&id));
         let is_admitted = predecessor.as_ref().and_then(|it| it.admits_successor(is_update));
         let mut is_held = self.held_trades.contains(trade_id)
@@ -124,18 +125,19 @@ impl<'a, T> Admission<'a, T> {
         let mut named_row = None;
         // The client links the rows of one trade, but lets them pass the conflict of one without streams.
         if let (Some(Predecessor::Undecided(row)), None) = (predecessor, is_admitted)
-            && (row.trade_id != *trade_id || is_update && !row.is_update)
+            && (row.trade_id != *trade_id || is_update && !row.is_update || !is_absent)
         {
+            let needs_link = is_absent && row.trade_id != *trade_id;
             is_held |= row.is_held
-                || row.trade_id == *trade_id
-                || row.state != RowState::Absent
-                || self.link_count == MAX_LINK_COUNT;
+                || is_absent && row.state != RowState::Absent
+                || needs_link && self.link_count == MAX_LINK_COUNT;
             if !is_held {
                 let (sender, recorded_link) = oneshot::channel();
                 row.successors.push((is_update, sender));
-                named_row = Some(PendingRow { trade_id: row.trade_id.clone(), recorded_link });
-                self.linked_ids.insert(*request_id);
-                self.link_count += 1;
+                let (trade_id, is_successor_recorded) = (row.trade_id.clone(), !is_absent);
+                named_row = Some(PendingRow { trade_id, is_successor_recorded, recorded_link });
+                self.linked_ids.extend(needs_link.then_some(*request_id));
+                self.link_count += usize::from(needs_link);
             }
         }
         let may_fail = is_update
@@ -155,7 +157,7 @@ impl<'a, T> Admission<'a, T> {
             return None;
         }
         if may_fail {
-            if state == RowState::Absent {
+            if is_absent {
                 self.fallible_rows.insert(*request_id, trade_id.clone());
             }
             *self.fallible_counts.entry(trade_id.clone()).or_default() += 1;

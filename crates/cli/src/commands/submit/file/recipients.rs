@@ -22,8 +22,12 @@ const MAX_COMPARISON_COUNT: usize = 256;
 struct Failures {
     /// The ids behind which every row fails.
     request_ids: HashSet<RequestId>,
+    /// The rejections that an `after` names. One that is no row fails only a row without an entry.
+    rejected_ids: HashSet<RequestId>,
     /// The conflicting rows without streams, behind which only an update fails.
     plain_conflict_ids: HashSet<RequestId>,
+    /// Likewise, the updates that are recorded although a row that they build on is not.
+    diverged_ids: HashSet<RequestId>,
     trades: HashSet<String>,
     streams: HashMap<String, LastUpdate>,
 }
@@ -49,7 +53,7 @@ pub async fn check_recipients(
     let after_ids = Vec::from_iter(checked.predecessor_ids.iter().copied());
     let after_states = after_ids.iter().zip(look_up_rows(connection, &after_ids).await?);
     let rejected_ids = after_states.filter(|it| it.1 == RowState::Rejected).map(|it| *it.0);
-    let mut failures = Failures { request_ids: rejected_ids.collect(), ..Failures::default() };
+    let mut failures = Failures { rejected_ids: rejected_ids.collect(), ..Failures::default() };
 
     let request_ids = Vec::from_iter(checked.rows.iter().map(|row| row.request_id));
     let states = look_up_rows(connection, &request_ids).await?;
@@ -97,7 +101,10 @@ impl Failures {
         let is_update = !record.streams.is_empty();
         let has_failed_base = record.streams.iter().any(|it| self.has_failed_base(it));
         let has_failed_after = record.after.is_some_and(|id| {
-            self.request_ids.contains(&id) || is_update && self.plain_conflict_ids.contains(&id)
+            self.request_ids.contains(&id)
+                || is_update
+                    && (self.plain_conflict_ids.contains(&id) || self.diverged_ids.contains(&id))
+                || state == RowState::Absent && self.rejected_ids.contains(&id)
         });
         let is_refused = state == RowState::Absent
             && (has_failed_base || has_failed_after || self.trades.contains(&record.trade_id));
@@ -107,7 +114,9 @@ impl Failures {
         } else if is_conflict {
             self.plain_conflict_ids.insert(record.request_id);
         }
-        let has_failed = is_unrecorded || has_failed_base;
+        let has_diverged = is_update && (has_failed_base || has_failed_after);
+        self.diverged_ids.extend(has_diverged.then_some(record.request_id));
+        let has_failed = is_unrecorded || has_diverged;
         if has_failed {
             self.trades.insert(record.trade_id.clone());
         }
