@@ -145,6 +145,8 @@ pub enum Action {
     CatchUp {
         /// A height that is known to be committed.
         target_height: Height,
+        /// Whether the batches of later blocks are stored, so that their download would be a duplicate.
+        is_target_final: bool,
         /// Peers that claim to be ahead, nearest first.
         sources: Vec<ValidatorIndex>,
     },

@@ -343,11 +343,18 @@ pub const REJOIN_INTERVAL: Duration = ms(1000);
 pub const LIVE_PATH_TIMEOUT: Duration = ms(300);
 /// A validator unsubscribes from batches at this multiple of the lag at which it subscribes again.
 pub const UNSUBSCRIBE_LAG_FACTOR: u32 = 2;
+/// It subscribes at that higher lag too, once its download has not lowered the lag for this long.
+pub const STEADY_LAG_DURATION: Duration = ms(8000);
+/// Above this growth of the pacing interval (F8), most links have a queue. f peers cannot feign that.
+pub const MAX_CALM_CONGESTION: Duration = ms(20);
+/// For this long after a download on such links, a late batch counts as queued and not as lost.
+pub const CONGESTION_MEMORY: Duration = ms(10_000);
+/// While the ledger commits without a validator, that waits this long for the answer to a fetch.
+pub const BYPASSED_FETCH_TIMEOUT: Duration = ms(1000);
+/// It fetches the newest batches of a lane only after this long without a batch of that lane or a commit.
+pub const QUEUED_BATCH_TIMEOUT: Duration = ms(800);
 /// The first pause of batch fetches during a download. It doubles after each round of requests.
 pub const CATCH_UP_FETCH_DELAY: Duration = ms(10_000);
-/// How long a download may outlast its targets after a start or a long gap. It is limited, because only
-/// fetches return a validator to the live path while an owner withholds its batches.
-pub const DOWNLOAD_CONTINUATION: Duration = ms(30_000);
 /// The silence timeout of a link that carries one heartbeat per [`ROUND_TRIP_REPORT_INTERVAL`].
 pub const DOWNLOAD_SILENCE_TIMEOUT: Duration = ms(2500);
 /// The silence after which such a link has missed a heartbeat, and its peer is no source.

@@ -452,39 +452,178 @@ fn certify_by_peers(core: &Core, header: Header) -> Arc<CertifiedHead> {
     head.into()
 }
 
-/// D5: the ledger grows during each download. The validator starts to vote after the first one.
-#[test]
-fn no_batch_is_fetched_before_or_between_the_downloads_of_a_start() {
+/// Like [`build_heartbeats_at`], on a downlink that has had a queue of 150 ms since the third step.
+fn build_queued_heartbeats(core: &Core, height: u64) -> Vec<Event> {
+    let next_step_us = core.now.monotonic.as_micros() as u64 + 100_000;
+    let echo_us = next_step_us - if next_step_us < 300_000 { 0 } else { 150_000 };
+    let set_echo = |mut event| {
+        if let Event::Message(_, Message::Heartbeat(heartbeat)) = &mut event {
+            heartbeat.echo_us = Some(echo_us);
+        }
+        event
+    };
+    build_heartbeats_at(height).map(set_echo).collect()
+}
+
+fn is_chain_fetch(action: &Action) -> bool {
+    matches!(action, Action::Send(_, Message::Fetch(items))
+        if items.iter().any(|item| matches!(item, FetchItem::Chain(..))))
+}
+
+/// Downloads an empty first block for 2 s on a queued downlink, starts to vote, and returns that block.
+fn start_with_download() -> (Core, Header) {
     let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
-    let (mut parent, mut fetch_times) = (core.genesis.header, Vec::new());
-    for tip in sign_chain(&core.consortium, 1, 40) {
+    let header = Header { height: Height(1), ..core.genesis.header };
+    let answer = Message::RecoveryAnswer {
+        nonce: NONCE,
+        head: None,
+        votes: Vec::new(),
+        log_identity: None,
+        barrier_vote: None,
+    };
+    for step in 0..=20 {
+        let event = match step {
+            0 => Some(build_head_event(&core, header)),
+            2 | 3 => Some(Event::Message(ValidatorIndex(step), answer.clone())),
+            20 => Some(build_import(&core, header)),
+            _ => None,
+        };
+        core.run_step(build_queued_heartbeats(&core, 1).into_iter().chain(event));
+    }
+    (core, header)
+}
+
+/// D5: each block commits here 0.7 s late. A second copy of it would keep the downlink full.
+#[test]
+fn queued_batches_after_a_download_are_neither_fetched_nor_downloaded() {
+    let (mut core, mut parent) = start_with_download();
+    let mut duplicate_times = Vec::new();
+    for tip in sign_chain(&core.consortium, 1, 15) {
         let block = build_block(parent, &tip);
         parent = block.header;
-        let answer = Message::RecoveryAnswer {
-            nonce: NONCE,
-            head: None,
-            votes: Vec::new(),
-            log_identity: None,
-            barrier_vote: None,
-        };
-        for step in 0..10 {
+        for step in 0..8 {
             let event = match step {
                 0 => Some(build_head_event(&core, parent)),
                 1 => Some(Event::Message(OWNER, Message::Block(block.clone()))),
-                2 | 3 => Some(Event::Message(ValidatorIndex(step), answer.clone())),
-                9 => Some(build_import(&core, parent)),
+                7 => Some(build_import(&core, parent)),
                 _ => None,
             };
-            let actions = core.run_step(build_heartbeats_at(parent.height.0 + 1).chain(event));
-            let is_batch_fetch = |action: &Action| {
-                matches!(action, Action::Send(_, Message::Fetch(items))
-                    if items.iter().any(|item| matches!(item, FetchItem::Chain(..))))
-            };
-            fetch_times.extend(actions.iter().any(is_batch_fetch).then_some(core.now.monotonic));
+            let heartbeats = build_queued_heartbeats(&core, parent.height.0);
+            let actions = core.run_step(heartbeats.into_iter().chain(event));
+            let is_duplicate = |it| is_chain_fetch(it) || matches!(it, &Action::CatchUp { .. });
+            duplicate_times.extend(actions.iter().any(is_duplicate).then_some(core.now.monotonic));
         }
     }
-    let first_fetch_s = fetch_times.first().expect("the fetches never resume").as_secs();
-    assert!((30..33).contains(&first_fetch_s), "first_fetch_s is {first_fetch_s}");
+    // The limit returns a validator to the live path while an owner withholds its batches.
+    let first_s = duplicate_times.first().expect("the fetches never resume").as_secs();
+    assert!((11..14).contains(&first_s), "first_s is {first_s}");
+}
+
+/// D5: a later batch of the lane has arrived, so the needed one is not queued. No holder answers.
+#[test]
+fn lost_batch_after_a_download_is_fetched_at_once_and_repeated_slowly() {
+    let (mut core, parent) = start_with_download();
+    let [lost_batch, later_batch] = sign_chain(&core.consortium, 1, 2).try_into().unwrap();
+    let block = build_block(parent, &lost_batch);
+    let head = build_head_event(&core, block.header);
+    core.run_step([Event::Batch(OWNER, later_batch), head]);
+    core.run_step([Event::Message(OWNER, Message::Block(block))]);
+    let is_fetch_step =
+        |_: &u32| core.run_step(build_queued_heartbeats(&core, 2)).iter().any(is_chain_fetch);
+    let fetch_steps = Vec::from_iter((0..10).filter(is_fetch_step));
+    assert!(matches!(fetch_steps[..], [0..4]), "fetch_steps is {fetch_steps:?}");
+}
+
+/// D5, B6: f of the peers that report votes may be faulty, so the open view may need this validator.
+#[test]
+fn batch_after_a_download_is_fetched_at_once_only_in_an_open_view() {
+    for is_view_open in [false, true] {
+        let (mut core, parent) = start_with_download();
+        let nullify_vote =
+            Vote { kind: VoteKind::Nullify, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
+        for signer in (1..4).map(ValidatorIndex).filter(|_| is_view_open) {
+            let message = Message::Vote(core.consortium.sign(nullify_vote, signer));
+            core.validator.handle_event(Event::Message(signer, message), core.now);
+        }
+        let block = build_block(parent, &sign_chain(&core.consortium, 1, 1)[0]);
+        core.run_step([build_head_event(&core, block.header)]);
+        let mut actions = core.run_step([Event::Message(OWNER, Message::Block(block))]);
+        (0..3).for_each(|_| actions.extend(core.run_step(build_queued_heartbeats(&core, 2))));
+        assert_eq!(actions.iter().any(is_chain_fetch), is_view_open);
+    }
+}
+
+/// D5: the validator is 20 s behind, by fewer than 128 blocks. One of q peers has an old head.
+#[test]
+fn late_head_of_one_peer_causes_no_early_subscription() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let heartbeats = (1..4).map(|peer| {
+        let heartbeat = Heartbeat {
+            height: Height(100),
+            is_voting: true,
+            receiver_lag_ms: 20_000,
+            head_timestamp: Timestamp(if peer == 1 { 17_000 } else { 20_000 }),
+            wall_clock: Timestamp(20_000),
+            echo_us: None,
+            ..build_heartbeat([0; 32])
+        };
+        Event::Message(ValidatorIndex(peer), Message::Heartbeat(heartbeat))
+    });
+    let actions = Vec::from_iter((0..5).flat_map(|_| core.run_step(heartbeats.clone())));
+    let count_heartbeats = |is_subscribed| {
+        count_messages(
+            &actions,
+            |it| matches!(it, Message::Heartbeat(it) if it.flow.is_subscribed == is_subscribed),
+        )
+    };
+    assert!(count_heartbeats(false) > 0 && count_heartbeats(true) == 0);
+}
+
+/// D5: the download keeps the validator 4 s behind, and the ledger grows by one block per step.
+#[test]
+fn steady_lag_ends_with_a_subscription_a_final_download_and_fetches() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let mut height = 1000;
+    let mut run_steps = |core: &mut Core, step_count: usize, receiver_lag_ms: u32| {
+        let mut run_step = |_| {
+            height += 1;
+            core.run_step(build_heartbeats_at(height).map(|mut event| {
+                if let Event::Message(_, Message::Heartbeat(heartbeat)) = &mut event {
+                    heartbeat.receiver_lag_ms = receiver_lag_ms;
+                    heartbeat.head_timestamp = Timestamp(u64::MAX);
+                }
+                event
+            }))
+        };
+        Vec::from_iter((0..step_count).flat_map(&mut run_step))
+    };
+    let list_targets = |actions: &[Action]| {
+        let get_target = |action: &Action| match *action {
+            Action::CatchUp { target_height, is_target_final, .. } => {
+                Some(is_target_final.then_some(target_height))
+            }
+            _ => None,
+        };
+        Vec::from_iter(actions.iter().filter_map(get_target))
+    };
+    run_steps(&mut core, 10, 20_000);
+    assert!(list_targets(&run_steps(&mut core, 70, 4000)).iter().all(Option::is_none));
+    run_steps(&mut core, 30, 4000);
+    let targets = list_targets(&run_steps(&mut core, 10, 4000));
+    let final_height = targets[0].expect("the download has no final target");
+    assert!(targets.iter().all(|&target| target == Some(final_height)), "{targets:?}");
+
+    let parent = Header { height: final_height, ..core.genesis.header };
+    let block = build_block(parent, &sign_chain(&core.consortium, 1, 1)[0]);
+    let (import, head) = (build_import(&core, parent), build_head_event(&core, block.header));
+    core.run_step([import, head]);
+    core.run_step([Event::Message(OWNER, Message::Block(block))]);
+    let actions = run_steps(&mut core, 10, 4000);
+    assert!(actions.iter().any(is_chain_fetch), "the lost batch is not fetched");
+    assert_eq!(list_targets(&actions), []);
+    // No holder answers.
+    let targets = list_targets(&run_steps(&mut core, 30, 4000));
+    assert!(targets[0] > Some(final_height), "{targets:?}");
 }
 
 /// D5: the peers send one heartbeat per second, and their answers to the query are late.

@@ -6,28 +6,24 @@ use std::time::Duration;
 use kiravale_types::{Header, Height, ValidatorIndex, ValidatorSet};
 
 use super::block_tree::MAX_DEPTH;
-use super::lag::{compute_stage, get_confirmed_height};
+use super::lag::{LagTrend, compute_stage, get_confirmed_height, is_quorum_committing};
+use super::live_path::LivePath;
 use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
-use crate::policy::{
-    CATCH_UP_INTERVAL, DOWNLOAD_CONTINUATION, LATE_SOURCE_AGE, LIVE_PATH_TIMEOUT,
-    SUBSCRIBED_BLOCK_COUNT,
-};
+use crate::policy::{CATCH_UP_INTERVAL, LATE_SOURCE_AGE, SUBSCRIBED_BLOCK_COUNT};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
     /// The highest height that a verified certificate proves.
     target_height: Height,
-    /// An earlier target, and when to download if it has not been reached.
-    deadline: Option<(Height, Duration)>,
     /// The height at the last request, and when to repeat that unless the height rises first.
     last_request: (Height, Duration),
     is_active: bool,
-    /// Until then a download ends only at the peers' heights, and not at its target.
-    continues_until: Duration,
     /// The validators whose heartbeat has ever arrived, and this one.
     heard_count: usize,
+    lag_trend: LagTrend,
+    live_path: LivePath,
 }
 
 impl CatchUp {
@@ -45,7 +41,11 @@ impl CatchUp {
 
     /// Returns whether the stage has changed. `head` is the committed header.
     pub fn update_stage(&mut self, env: &mut Environment, head: &Header, is_voting: bool) -> bool {
-        let stage = compute_stage(env, head, is_voting);
+        let stage = match compute_stage(env, head, is_voting, &mut self.lag_trend) {
+            // The lag is highest at the end of a download, and the stored batches now close it.
+            SyncStage::Downloading if self.live_path.is_recovering() => SyncStage::Subscribed,
+            stage => stage,
+        };
         let has_changed = stage != env.peers.get_stage(env.config.own_index);
         if has_changed {
             env.peers.set_own_stage(stage);
@@ -59,32 +59,30 @@ impl CatchUp {
     }
 
     pub fn poll(&mut self, env: &mut Environment, height: Height, is_voting: bool) {
-        if self.deadline.is_none_or(|(earlier_target, _)| earlier_target <= height) {
-            // Before it votes, a validator fetches no batch of a gap, so the live path cannot close that.
-            let timeout = LIVE_PATH_TIMEOUT * u32::from(is_voting);
-            let deadline = (self.target_height, env.get_time() + timeout);
-            self.deadline = (height < self.target_height).then_some(deadline);
+        let validators = env.get_committee().iter_validators();
+        let heard_count = validators
+            .filter(|&it| it == env.config.own_index || env.peers.get_heartbeat(it).is_some())
+            .count();
+        if std::mem::replace(&mut self.heard_count, heard_count) < heard_count {
+            env.fetcher.restart_pause(env.get_time());
+            self.live_path.record_subscription(env);
         }
-        let is_far_behind = env.peers.is_far_behind(env.config.own_index);
-        let confirmed_height = is_far_behind.then(|| get_confirmed_height(env));
-        let target_height = self.target_height.max(confirmed_height.unwrap_or_default());
-        self.is_active =
-            is_far_behind || self.deadline.is_some_and(|(_, deadline)| env.is_due(deadline));
         if self.last_request.0 != height {
             self.last_request = (height, Duration::ZERO);
             env.fetcher.restart_pause(env.get_time());
         }
-        // After a start, or over that many blocks, the download is certain before `LIVE_PATH_TIMEOUT` ends.
+        let is_behind = env.peers.is_behind(env.config.own_index);
+        let confirmed_height = is_behind.then(|| get_confirmed_height(env));
+        let target_height = self.target_height.max(confirmed_height.unwrap_or_default());
+        self.live_path.update_state(env, (height, target_height), is_voting);
+        let download_height = self.live_path.get_download_height();
+        let is_far_behind = env.peers.is_far_behind(env.config.own_index);
+        self.is_active = is_far_behind || download_height.is_some_and(|it| height < it);
+        // After a start, or over that many blocks, the download is certain before the live path's timeout.
         let missing_count = target_height.0.saturating_sub(height.0);
-        let is_off_live_path =
-            is_far_behind || !is_voting || missing_count > SUBSCRIBED_BLOCK_COUNT;
-        if is_off_live_path && missing_count > 0 {
-            self.continues_until = env.get_time() + DOWNLOAD_CONTINUATION;
-        }
-        // Fetches between two targets would fill a slow link, and so keep this validator behind.
-        let is_continued =
-            env.fetcher.selector.is_downloading && env.get_time() < self.continues_until;
-        let is_download_needed = self.is_active || is_off_live_path || is_continued;
+        let is_off_live_path = (!is_voting && !self.live_path.is_complete(env))
+            || (missing_count > SUBSCRIBED_BLOCK_COUNT && !self.live_path.is_recovering());
+        let is_download_needed = download_height.is_some() || is_off_live_path;
         let is_ahead = |&peer: &ValidatorIndex| {
             is_download_needed && env.peers.get_heartbeat(peer).is_some_and(|it| it.height > height)
         };
@@ -94,16 +92,14 @@ impl CatchUp {
         let has_honest_source = peers_ahead.len() >= env.get_committee().get_weak_quorum();
         // After a start on a slow link the first heartbeats take seconds. No commit needs the
         // fetches of a validator that has not heard from a quorum.
-        let validators = env.get_committee().iter_validators();
-        let heard_count = validators
-            .filter(|&it| it == env.config.own_index || env.peers.get_heartbeat(it).is_some())
-            .count();
         let is_connecting = is_download_needed
             && missing_count > 0
             && heard_count < env.get_committee().get_quorum();
-        if std::mem::replace(&mut self.heard_count, heard_count) < heard_count {
-            env.fetcher.restart_pause(env.get_time());
-        }
+        // B6: an open view may need every validator that is not behind, whatever f peers report.
+        let is_congested = self.live_path.is_congested(env) && !env.fetcher.selector.is_urgent;
+        let is_bypassed = (is_behind || is_congested) && is_quorum_committing(env);
+        env.fetcher.window.is_bypassed = is_bypassed;
+        env.fetcher.selector.is_urgent &= !is_bypassed;
         env.fetcher.set_downloading(has_honest_source || is_connecting, env.get_time());
         env.fetcher.are_blocks_paused = is_far_behind || missing_count > MAX_DEPTH;
         if self.is_active && env.is_interval_due(&mut self.last_request.1, CATCH_UP_INTERVAL) {
@@ -126,7 +122,11 @@ impl CatchUp {
             }
             if !sources.is_empty() {
                 env.count_branch("catch_up_requested");
-                env.push_action(Action::CatchUp { target_height, sources });
+                env.push_action(Action::CatchUp {
+                    target_height: download_height.unwrap_or(target_height),
+                    is_target_final: self.live_path.is_complete(env),
+                    sources,
+                });
             }
         }
     }

@@ -9,11 +9,32 @@ use crate::Heartbeat;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
 use crate::dissemination::peers::select_lowest;
-use crate::policy::{LIVE_PATH_TIMEOUT, SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR};
+use crate::policy::{
+    LIVE_PATH_TIMEOUT, STEADY_LAG_DURATION, SUBSCRIBED_BLOCK_COUNT, UNSUBSCRIBE_LAG_FACTOR,
+};
+
+/// The lag of a download when it last fell by a tenth, and the time of that.
+#[derive(Default)]
+pub(super) struct LagTrend(Option<(Duration, Duration)>);
+
+impl LagTrend {
+    /// Returns whether the lag has stopped falling.
+    fn add_sample(&mut self, stage: SyncStage, lag: Duration, now: Duration) -> bool {
+        self.0.take_if(|(lowest, _)| stage != SyncStage::Downloading || lag < *lowest * 9 / 10);
+        stage == SyncStage::Downloading
+            && self.0.get_or_insert((lag, now)).1 + STEADY_LAG_DURATION <= now
+    }
+}
 
 /// Returns the stage that follows the current one. `head` is the committed header.
-pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -> SyncStage {
+pub(super) fn compute_stage(
+    env: &Environment,
+    head: &Header,
+    is_voting: bool,
+    trend: &mut LagTrend,
+) -> SyncStage {
     let (stage, lag) = (env.peers.get_stage(env.config.own_index), measure_lag(env, head));
+    let is_lag_steady = trend.add_sample(stage, lag, env.get_time());
     let stall_timeout = env.config.parameters.stall_timeout;
     let max_live_lag = stall_timeout / if stage == SyncStage::Live && is_voting { 1 } else { 2 };
     // An import lowers the lag only for a moment, unless the live path continues from it.
@@ -23,11 +44,11 @@ pub(super) fn compute_stage(env: &Environment, head: &Header, is_voting: bool) -
         return SyncStage::Live;
     }
     // A download ends two round trips behind its source. Live traffic then slows its last part, and
-    // to unsubscribe again would waste the stored batches.
+    // to unsubscribe again would waste the stored batches. Busy sources can keep it further behind.
     let max_subscribed_lag = (stall_timeout + 2 * env.timing.quorum_round_trip)
         * match stage {
-            SyncStage::Downloading => 1,
-            SyncStage::Live => UNSUBSCRIBE_LAG_FACTOR,
+            SyncStage::Downloading if !is_lag_steady => 1,
+            SyncStage::Downloading | SyncStage::Live => UNSUBSCRIBE_LAG_FACTOR,
             SyncStage::Subscribed => 2 * UNSUBSCRIBE_LAG_FACTOR,
         };
     let is_gap_short = get_confirmed_height(env).0 <= head.height.0 + SUBSCRIBED_BLOCK_COUNT;
@@ -66,12 +87,14 @@ fn select_confirmed<T: Ord + Copy + Default>(
     select_lowest(values, env.get_committee().get_weak_quorum()).unwrap_or_default().0
 }
 
-/// Returns whether q peers vote and have a recent head.
-fn is_quorum_committing(env: &Environment) -> bool {
+/// Returns whether the ledger commits without this validator: q peers vote, and an honest one has committed
+/// recently. Under load, the oldest head of q peers is often older than the stall timeout.
+pub(super) fn is_quorum_committing(env: &Environment) -> bool {
     let heartbeats = env.peers.get_alive().iter().filter_map(|peer| env.peers.get_heartbeat(peer));
+    let voters = Vec::from_iter(heartbeats.filter(|it| it.is_voting));
     let max_age = env.config.parameters.stall_timeout + env.timing.get_excess_round_trip();
-    let is_committing = |it: &&Heartbeat| {
-        it.is_voting && it.wall_clock.duration_since(it.head_timestamp) <= max_age
-    };
-    heartbeats.filter(is_committing).count() >= env.get_committee().get_quorum()
+    let recent =
+        voters.iter().filter(|it| it.wall_clock.duration_since(it.head_timestamp) <= max_age);
+    voters.len() >= env.get_committee().get_quorum()
+        && recent.count() >= env.get_committee().get_weak_quorum()
 }

@@ -4,6 +4,7 @@
 mod block_tree;
 mod catch_up;
 mod lag;
+mod live_path;
 mod pending;
 
 use std::collections::VecDeque;

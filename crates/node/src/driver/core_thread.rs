@@ -303,8 +303,9 @@ impl Dispatcher {
                 }
                 Action::CheckLedger(request) => ledger_commands.push(LedgerCommand::Check(request)),
                 Action::Refuse(requests, reason) => self.api.notify_refused(requests, reason),
-                Action::CatchUp { target_height, sources } => {
-                    self.catch_up_goal.send_replace(CatchUpGoal { target_height, sources });
+                Action::CatchUp { target_height, is_target_final, sources } => {
+                    let goal = CatchUpGoal { target_height, is_target_final, sources };
+                    self.catch_up_goal.send_replace(goal);
                 }
             }
         }

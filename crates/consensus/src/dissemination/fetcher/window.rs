@@ -6,9 +6,12 @@ use std::time::Duration;
 use kiravale_types::ValidatorIndex;
 
 use crate::FetchItem;
-use crate::policy::{FETCH_DELAY, MAX_CHAIN_BYTES, MIN_FULL_BATCH_BYTES};
+use crate::policy::{
+    BYPASSED_FETCH_TIMEOUT, FETCH_DELAY, FETCH_RETRY_DELAY, MAX_CHAIN_BYTES, MIN_FULL_BATCH_BYTES,
+};
 
-/// Background fetches get this part of the window, and leave the rest of the downlink to the lanes.
+/// Background fetches and those of a bypassed validator get this part of the window,
+/// and leave the rest of the downlink to the lanes.
 const BACKGROUND_DIVISOR: usize = 4;
 
 /// The fetches that share one outstanding request.
@@ -21,6 +24,8 @@ pub(crate) struct LaneKey {
 
 #[derive(Default)]
 pub(crate) struct FetchWindow {
+    /// D5: whether this validator lags, and the ledger commits without it.
+    pub is_bypassed: bool,
     requests: BTreeMap<LaneKey, LaneRequest>,
     /// By owner, the length of its last batch. An id does not state the length.
     batch_bytes: BTreeMap<ValidatorIndex, usize>,
@@ -67,7 +72,8 @@ impl FetchWindow {
             now < request.timeout_at && **other != lane && other.is_background <= lane.is_background
         });
         let byte_count: usize = requests.map(|(_, request)| request.byte_count).sum();
-        byte_count > window_bytes / if lane.is_background { BACKGROUND_DIVISOR } else { 1 }
+        let is_reduced = lane.is_background || self.is_bypassed;
+        byte_count > window_bytes / if is_reduced { BACKGROUND_DIVISOR } else { 1 }
     }
 
     /// Records that `holder_count` holders were asked for `item`.
@@ -88,14 +94,19 @@ impl FetchWindow {
         if request.sent_at != now {
             *request = LaneRequest { sent_at: now, ..LaneRequest::default() };
         }
-        request.timeout_at = request.timeout_at.max(timeout_at);
+        let min_timeout = BYPASSED_FETCH_TIMEOUT * u32::from(self.is_bypassed);
+        request.timeout_at = request.timeout_at.max(timeout_at).max(now + min_timeout);
         request.next_request_at = request.timeout_at;
         request.byte_count += holder_count * (batch_count * batch_bytes).min(MAX_CHAIN_BYTES);
     }
 
     pub(super) fn record_answer(&mut self, lane: LaneKey, byte_count: usize, now: Duration) {
         let request = self.requests.entry(lane).or_default();
-        request.next_request_at = request.next_request_at.min(now + FETCH_DELAY);
+        // A long answer has many batches, which would otherwise be requested again while they arrive.
+        request.next_request_at = match self.is_bypassed {
+            true => now + FETCH_RETRY_DELAY,
+            false => request.next_request_at.min(now + FETCH_DELAY),
+        };
         request.byte_count = request.byte_count.saturating_sub(byte_count);
     }
 

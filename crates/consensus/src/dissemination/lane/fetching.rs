@@ -137,8 +137,10 @@ impl Lanes {
         holders: ValidatorSet,
     ) {
         // A neighbor has probably received the batch too, though it has not said so.
+        let neighbor = env.peers.find_neighbor(tip.owner, env.timing.quorum_round_trip / 4);
+        // D5: it may have returned together with this validator, whose fetches have a long timeout.
         let holders =
-            holders.union(env.peers.find_neighbor(tip.owner, env.timing.quorum_round_trip / 4));
+            if env.fetcher.window.is_bypassed { holders } else { holders.union(neighbor) };
         let mut next = Some(tip);
         while let Some(id) =
             next.filter(|id| id.sequence >= first_sequence && self.committed_cut.is_below(id))

@@ -19,14 +19,18 @@ mod verification;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kiravale_types::{Batch, BatchId, ChainState, Cut, Digest, ValidatorIndex, ValidatorSet};
+use kiravale_types::{
+    Batch, BatchId, ChainState, Cut, Digest, Incarnation, Position, ValidatorIndex, ValidatorSet,
+};
 
 use self::announcer::Announcer;
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
 use self::verification::{VerificationRole, is_designated_verifier, is_saturated};
 use crate::dissemination::Environment;
-use crate::policy::{AVAILABLE_ONLY_DURATION, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP};
+use crate::policy::{
+    AVAILABLE_ONLY_DURATION, QUEUED_BATCH_TIMEOUT, REANNOUNCE_INTERVAL, VERIFIER_OVERLAP,
+};
 use crate::recent_cache::RecentCache;
 use crate::{Config, FetchItem, Record};
 
@@ -38,6 +42,8 @@ pub(crate) struct Lanes {
     lanes: Vec<Lane>,
     committed_cut: Cut,
     recent: RecentCache<BatchId, Batch>,
+    /// When a block last committed.
+    cut_advanced_at: Duration,
     announcer: Announcer,
     /// The stored batches, each with the time by which it should be valid and in a block.
     arrivals: VecDeque<(Duration, BatchId)>,
@@ -83,6 +89,7 @@ impl Lanes {
             lanes: config.committee.iter_validators().map(|_| Lane::new(config)).collect(),
             committed_cut,
             recent: RecentCache::new(RECENT_BATCH_BYTES),
+            cut_advanced_at: Duration::ZERO,
             announcer: Announcer::new(config),
             arrivals: VecDeque::new(),
             reannounce_at: Duration::ZERO,
@@ -188,7 +195,7 @@ impl Lanes {
                 self.recent.insert(*batch.get_id(), batch, weight);
             }
         }
-        self.committed_cut = state.cut.clone();
+        (self.committed_cut, self.cut_advanced_at) = (state.cut.clone(), env.get_time());
         env.fetcher.retain(|item| !matches!(item, FetchItem::Batch(id) | FetchItem::Chain(id, _) if !state.cut.is_below(id)));
     }
 
@@ -204,6 +211,9 @@ impl Lanes {
     /// Runs the timers, and updates each lane's pending tip for `committed`.
     pub fn poll(&mut self, env: &mut Environment, committed: &ChainState) {
         self.update_pending_tips(env, committed);
+        if env.fetcher.window.is_bypassed {
+            self.cancel_queued_fetches(env);
+        }
         if self.is_any_batch_stored()
             && env.is_interval_due(&mut self.reannounce_at, REANNOUNCE_INTERVAL)
         {
@@ -211,6 +221,26 @@ impl Lanes {
             self.lanes.iter_mut().for_each(|lane| lane.expire_missing(now));
             let validators = env.get_committee().iter_validators().collect();
             self.announce_held(env, validators, REANNOUNCE_INTERVAL);
+        }
+    }
+
+    /// D5: a lane's batches arrive in order, so one above all held ones is probably queued and not lost while
+    /// that lane or the head advances. A second copy would lengthen that queue, and so cause the fetch of the next batch.
+    fn cancel_queued_fetches(&self, env: &mut Environment) {
+        for (owner, lane) in (0..).map(ValidatorIndex).zip(&self.lanes) {
+            let held = lane.slots.iter().rfind(|(_, slot)| slot.batch.is_some());
+            let arrived_at = held.map_or(Duration::ZERO, |(_, slot)| slot.updated_at);
+            if arrived_at.max(self.cut_advanced_at) + QUEUED_BATCH_TIMEOUT <= env.get_time() {
+                continue;
+            }
+            let build_id = |rejoin_position, number| {
+                let incarnation = Incarnation { rejoin_position, start_counter: number };
+                BatchId { owner, incarnation, sequence: number, digest: Digest::ZERO }
+            };
+            let first = held.map_or(build_id(None, 0), |(&id, _)| id);
+            let last = build_id(Some(Position(u64::MAX)), u64::MAX).max(first);
+            env.fetcher.cancel_range(FetchItem::Batch(first)..=FetchItem::Batch(last));
+            env.fetcher.cancel_range(FetchItem::Chain(first, 0)..=FetchItem::Chain(last, 0));
         }
     }
 

@@ -151,6 +151,11 @@ impl Chunk {
         Position(self.start.0 + self.requests.len() as u64)
     }
 
+    /// Returns the head that the receipt names. [`Chunk::judge_source`] verifies it.
+    pub fn get_head(&self) -> Option<&Arc<CertifiedHead>> {
+        self.receipt.body.head.as_ref()
+    }
+
     /// Returns the chunk with a receipt of `key`. [`Chunk::judge_source`] must have found it certified.
     pub fn sign_again(
         self,

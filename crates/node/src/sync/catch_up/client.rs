@@ -2,15 +2,16 @@
 //! order. The only progress that it keeps is the ledger's length, so it resumes after a crash.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
 use super::chunk::RecentHead;
 use super::download::{DownloadError, download_range};
@@ -20,11 +21,14 @@ use super::requests::{PendingRequest, RangeOffer, Requester};
 use super::{CHUNK_BYTES, CatchUpContext, CatchUpGoal, RANGE_BYTES};
 use crate::storage::ledger_thread::LedgerCommand;
 
-/// The most ranges behind the one that is imported next. The three cover the chunks in flight, and
-/// more would only use memory while the import is the slower step.
-const MAX_QUEUED_RANGE_COUNT: usize = 2;
-/// The limit of the total length of those ranges. A longer range is downloaded alone.
+/// The most ranges behind the one that is imported next. Near the sources' heads ranges are short, and
+/// this many keep the link busy while one waits for a late chunk.
+const MAX_QUEUED_RANGE_COUNT: usize = 7;
+/// The limit of the total length of the ranges in flight. A longer range is downloaded alone.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
+/// The same limit, with each range counted as at most [`RANGE_BYTES`]. Three such ranges cover the chunks
+/// in flight, and more would only use memory while the import is the slower step.
+const MAX_NOMINAL_BYTES: u64 = 3 * RANGE_BYTES;
 /// A longer range is compared with the offers of other sources before it is downloaded.
 const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
 
@@ -32,6 +36,7 @@ const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
 /// sources at once.
 const MAX_SHORT_GAP_BLOCK_COUNT: u64 = 32;
 
+const HEIGHT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_LOGGED_BYTES: u64 = 8 << 20;
 
 pub(super) struct Client {
@@ -55,8 +60,16 @@ struct Download {
     start: Boundary,
     /// The height that the range header claims for `start`.
     parent_height: Height,
+    /// The height that it claims for its last block.
+    last_height: Height,
     task: JoinHandle<Result<VerifiedRange, DownloadError>>,
-    _buffer_permit: OwnedSemaphorePermit,
+    _permits: [OwnedSemaphorePermit; 2],
+}
+
+/// Limits the bytes of the ranges in flight, until their import.
+struct RangeBuffer {
+    actual_bytes: Arc<Semaphore>,
+    nominal_bytes: Arc<Semaphore>,
 }
 
 impl Client {
@@ -81,8 +94,12 @@ impl Client {
         let mut meter = ProgressMeter::new(self.take_sample());
         loop {
             let (sender, receiver) = mpsc::channel(MAX_QUEUED_RANGE_COUNT);
-            let schedule = async {
-                self.schedule_downloads(sender).await;
+            // A range that is queued after the import has ended would keep the session open.
+            let schedule = async move {
+                tokio::select! {
+                    () = self.schedule_downloads(&sender) => {}
+                    () = sender.closed() => {}
+                }
                 Ok(())
             };
             // A failure excludes a source and cancels the later ranges, whose offsets came from it.
@@ -92,18 +109,24 @@ impl Client {
         }
     }
 
-    async fn schedule_downloads(&self, downloads: mpsc::Sender<Download>) {
-        let buffer = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES as usize));
+    async fn schedule_downloads(&self, downloads: &mpsc::Sender<Download>) {
+        let buffer = RangeBuffer::new();
         let mut exhausted = ValidatorSet::default();
         let mut start = self.get_staged_end().unwrap_or_else(|| self.get_ledger_end());
         let mut round_start = start;
         // After a full range the sources have more, even if the target is out of date.
         // So they have after a tail, whose blocks are useless without the next certificate.
         let mut has_more = self.get_staged_end().is_some();
-        while has_more || start.height < self.goal.borrow().target_height {
+        let mut block_bytes = None;
+        while has_more || self.wait_for_target_above(start.height, &buffer).await {
             let Ok(slot) = downloads.reserve().await else { return };
+            if !has_more {
+                // Ranges would otherwise be short long before the head, and their ends cannot be shared.
+                drop(self.requester.wait_for_window().await);
+            }
             start = start.max(self.get_ledger_end());
-            let offer = match self.fetch_first_offer(start, &mut exhausted).await {
+            let max_bytes = self.compute_max_range_bytes(start, block_bytes);
+            let offer = match self.fetch_first_offer(start, max_bytes, &mut exhausted).await {
                 None => self.fetch_offer_within_staging(&mut start).await,
                 offer => offer,
             };
@@ -119,7 +142,8 @@ impl Client {
             sources.retain(|&source| offer.header.has_tail() || !exhausted.contains(source));
             let offer = self.confirm_offer(offer, &sources).await;
             let (source, header) = (offer.source, offer.header.get_header());
-            has_more = offer.is_full() || offer.header.has_tail();
+            has_more =
+                (offer.is_full() && !self.goal.borrow().is_target_final) || offer.header.has_tail();
             if !offer.is_full() {
                 exhausted.insert(source);
             }
@@ -128,8 +152,9 @@ impl Client {
                 offset: start.offset + header.byte_count,
                 height: offer.header.get_last_header().height,
             };
-            let permit_count = header.byte_count.min(MAX_BUFFERED_BYTES) as u32;
-            let Ok(permit) = buffer.clone().acquire_many_owned(permit_count).await else { return };
+            block_bytes =
+                header.byte_count.checked_div(end.height.0.saturating_sub(parent_height.0));
+            let Ok(permits) = buffer.reserve_range(header.byte_count).await else { return };
             let (goal, core) = (self.goal.clone(), self.context.core.clone());
             let get_sources = move || {
                 let holders = goal.borrow().list_holders(&core.get_status(), end.height);
@@ -138,15 +163,53 @@ impl Client {
             let group = self.goal.borrow().list_downloaders(&self.context.core.get_status());
             let task =
                 tokio::spawn(download_range(self.requester.clone(), offer, get_sources, group));
-            slot.send(Download { source, start, parent_height, task, _buffer_permit: permit });
+            let last_height = end.height;
+            slot.send(Download {
+                source,
+                start,
+                parent_height,
+                last_height,
+                task,
+                _permits: permits,
+            });
             start = end;
         }
     }
 
-    /// Returns the first offer of the range at `start`, and adds the sources that fail to `exhausted`.
+    /// Returns `true` once the target exceeds `height`, or `false` if all ranges are imported first.
+    ///
+    /// The ledger grows during a download. If its next blocks were requested only after the import, the
+    /// link would idle for a part of each range, and under load the lag would stop falling.
+    async fn wait_for_target_above(&self, height: Height, buffer: &RangeBuffer) -> bool {
+        let mut goal = self.goal.clone();
+        let is_raised = goal.wait_for(|goal| goal.target_height > height).map(|it| it.is_ok());
+        tokio::select! {
+            biased;
+            is_raised = is_raised => is_raised,
+            () = buffer.wait_until_empty() => false,
+        }
+    }
+
+    /// Returns the longest range to request at `start`, if each block has about `block_bytes`.
+    ///
+    /// A range is imported whole. Before a final target it is short and ends there, because the core may
+    /// be able to build the blocks that follow its first ones.
+    fn compute_max_range_bytes(&self, start: Boundary, block_bytes: Option<u64>) -> u64 {
+        let goal = self.goal.borrow();
+        if !goal.is_target_final {
+            return RANGE_BYTES;
+        }
+        let block_count = goal.target_height.0.saturating_sub(start.height.0);
+        let byte_count = block_bytes.map_or(u64::MAX, |it| it.saturating_mul(block_count));
+        byte_count.clamp(CHUNK_BYTES, self.requester.lock_selector().get_short_range_bytes())
+    }
+
+    /// Returns the first offer of the range at `start`, of nominally at most `max_bytes`, and adds the
+    /// sources that fail to `exhausted`.
     async fn fetch_first_offer<'a>(
         &'a self,
         start: Boundary,
+        max_bytes: u64,
         exhausted: &mut ValidatorSet,
     ) -> Option<RangeOffer> {
         let get_policy = |is_stalled| {
@@ -165,7 +228,7 @@ impl Client {
             }
             HedgePolicy { sources, delay, fan_out: 1 }
         };
-        let range_bytes = self.requester.lock_selector().get_range_bytes();
+        let range_bytes = self.requester.lock_selector().get_range_bytes().min(max_bytes);
         let mut first_source = None;
         let fetch = |request: PendingRequest<'a>| {
             // A repetition shares the link with the overdue response, so its range is short.
@@ -186,7 +249,7 @@ impl Client {
     async fn fetch_offer_within_staging(&self, start: &mut Boundary) -> Option<RangeOffer> {
         self.get_staged_end().filter(|end| end == start)?;
         let head = self.get_ledger_end();
-        let offer = self.fetch_first_offer(head, &mut ValidatorSet::default()).await;
+        let offer = self.fetch_first_offer(head, RANGE_BYTES, &mut ValidatorSet::default()).await;
         offer.filter(|offer| !offer.header.has_tail()).inspect(|_| *start = head)
     }
 
@@ -232,7 +295,7 @@ impl Client {
         meter: &mut ProgressMeter,
     ) -> Result<(), ()> {
         while let Some(mut download) = downloads.recv().await {
-            let result = self.import_download(&mut download).await;
+            let Some(result) = self.import_download(&mut download).await.transpose() else { break };
             if self.context.core.has_inapplicable_block() {
                 break;
             }
@@ -242,16 +305,28 @@ impl Client {
         Ok(())
     }
 
-    async fn import_download(&self, download: &mut Download) -> Result<(), DownloadError> {
+    /// Returns `None` if the core commits the range first. It then has the later batches too, so the
+    /// remaining downloads would only take the link from the live traffic.
+    async fn import_download(&self, download: &mut Download) -> Result<Option<()>, DownloadError> {
         // Certified blocks that follow the right height are the bytes at the right offset (D2).
         if download.parent_height != download.start.height {
             return Err(DownloadError::WrongOffset);
         }
-        let range = (&mut download.task).await.or(Err(DownloadError::Unavailable))??;
+        let range = tokio::select! {
+            biased;
+            range = &mut download.task => range.or(Err(DownloadError::Unavailable))??,
+            () = self.wait_for_height(download.last_height) => return Ok(None),
+        };
         let (reply_sender, reply) = oneshot::channel();
         self.context.ledger_queue.push(LedgerCommand::Import(Box::new(range), reply_sender));
         let is_connected = reply.await.or(Err(DownloadError::Unavailable))?;
-        is_connected.then_some(()).ok_or(DownloadError::WrongOffset)
+        is_connected.then_some(Some(())).ok_or(DownloadError::WrongOffset)
+    }
+
+    async fn wait_for_height(&self, height: Height) {
+        while self.get_ledger_end().height < height {
+            sleep(HEIGHT_CHECK_INTERVAL).await;
+        }
     }
 
     fn exclude_source(&self, source: ValidatorIndex, start: Boundary, error: &DownloadError) {
@@ -285,6 +360,31 @@ impl Client {
     fn get_ledger_end(&self) -> Boundary {
         let (offset, height) = self.context.reader.get_stream_end();
         Boundary { offset, height }
+    }
+}
+
+impl RangeBuffer {
+    fn new() -> Self {
+        let [actual_bytes, nominal_bytes] = [MAX_BUFFERED_BYTES, MAX_NOMINAL_BYTES]
+            .map(|byte_count| Arc::new(Semaphore::new(byte_count as usize)));
+        Self { actual_bytes, nominal_bytes }
+    }
+
+    async fn reserve_range(
+        &self,
+        byte_count: u64,
+    ) -> Result<[OwnedSemaphorePermit; 2], AcquireError> {
+        let acquire_permits = |semaphore: &Arc<Semaphore>, max_count: u64| {
+            semaphore.clone().acquire_many_owned(byte_count.min(max_count) as u32)
+        };
+        Ok([
+            acquire_permits(&self.nominal_bytes, RANGE_BYTES).await?,
+            acquire_permits(&self.actual_bytes, MAX_BUFFERED_BYTES).await?,
+        ])
+    }
+
+    async fn wait_until_empty(&self) {
+        drop(self.actual_bytes.acquire_many(MAX_BUFFERED_BYTES as u32).await);
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::ancestry::prove_tail;
 use super::chunk::Chunk;
-use super::requests::{RangeOffer, Requester};
+use super::requests::{RangeOffer, Requester, WindowGuard};
 use super::sharing::{SourceLister, compute_chunk_length};
 use super::sources::MAX_WINDOW;
 
@@ -154,13 +154,14 @@ impl Download {
     ) -> Result<Vec<Chunk>, DownloadError> {
         let mut chunks: Vec<Chunk> = Vec::new();
         while !positions.is_empty() {
-            let fetch_directly = self.fetch_chunk_with_retries(positions.clone());
             let chunk = if self.shared_length == Some(positions.end.0 - positions.start.0) {
+                let fetch_directly = self.fetch_chunk_with_retries(None, positions.clone());
                 self.requester
                     .fetch_shared_chunk(&self.group, positions.clone(), fetch_directly)
                     .await?
             } else {
-                fetch_directly.await?
+                let guard = self.requester.wait_for_window().await;
+                self.fetch_chunk_with_retries(Some(guard), positions.clone()).await?
             };
             let is_last = chunk.get_end() == positions.end;
             chunks.extend(if is_last {
@@ -180,10 +181,10 @@ impl Download {
     /// A failure discards the range's other chunks, so a short outage of all sources must not cause one.
     async fn fetch_chunk_with_retries(
         &self,
+        guard: Option<WindowGuard<'_>>,
         positions: Range<Position>,
     ) -> Result<Chunk, DownloadError> {
         let Self { requester, chunk_bytes, .. } = self;
-        let guard = Some(requester.wait_for_window().await);
         let mut chunk =
             requester.fetch_chunk(guard, &*self.get_sources, positions.clone(), *chunk_bytes).await;
         let deadline = Instant::now() + RETRY_PERIOD;

@@ -117,5 +117,9 @@ fn build_goal(
     let confirmed = ahead.get(committee.get_fault_limit());
     let target_height = confirmed.map_or(own_height.next(), |(_, it)| it.height);
     ahead.sort_by_key(|(_, it)| it.round_trip);
-    CatchUpGoal { target_height, sources: ahead.into_iter().map(|(&peer, _)| peer).collect() }
+    CatchUpGoal {
+        target_height,
+        is_target_final: false,
+        sources: ahead.into_iter().map(|(&peer, _)| peer).collect(),
+    }
 }

@@ -66,6 +66,8 @@ const MAX_ANCESTOR_COUNT: u64 = 512;
 #[derive(Debug, Default, Clone)]
 pub struct CatchUpGoal {
     pub target_height: Height,
+    /// Whether the download ends at the target even if the sources have more.
+    pub is_target_final: bool,
     /// Nearest first.
     pub sources: Vec<ValidatorIndex>,
 }

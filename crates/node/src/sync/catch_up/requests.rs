@@ -26,7 +26,7 @@ use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
 
 /// Held from the admission of a chunk request until it is in flight.
-type WindowGuard<'a> = tokio::sync::MutexGuard<'a, ()>;
+pub(super) type WindowGuard<'a> = tokio::sync::MutexGuard<'a, ()>;
 
 pub(super) struct Requester {
     pub committee: Arc<Committee>,
@@ -156,7 +156,10 @@ impl Requester {
     ) -> Result<Vec<Chunk>, DownloadError> {
         let requester = self.clone();
         let is_certified = move |chunk: &Chunk| match chunk.judge_source(&requester.committee) {
-            ChunkVerdict::Certified => true,
+            ChunkVerdict::Certified => {
+                chunk.get_head().into_iter().for_each(|head| requester.raise_highest_head(head));
+                true
+            }
             // The set change that follows starts a new session, with all sources.
             ChunkVerdict::Undecided => {
                 let source = chunk.source;
@@ -233,6 +236,14 @@ impl Requester {
         self.receivers.lock().retain(|&(source, _), _| source != peer);
     }
 
+    /// `head` is verified.
+    fn raise_highest_head(&self, head: &Arc<CertifiedHead>) {
+        let mut highest = self.highest_head.lock();
+        if highest.as_ref().is_none_or(|it| it.header.height < head.header.height) {
+            *highest = Some(head.clone());
+        }
+    }
+
     fn verify_offer(
         &self,
         source: ValidatorIndex,
@@ -246,15 +257,10 @@ impl Requester {
             return None;
         }
         let header = Arc::new(header.verify(&self.committee).ok()?);
-        let is_higher = |other: &RecentHead| {
-            other.as_ref().is_none_or(|it| it.header.height < head.header.height)
-        };
-        if is_higher(&self.get_highest_head())
+        if self.get_highest_head().is_none_or(|it| it.header.height < head.header.height)
             && (head == *header.get_head() || head.verify(&self.committee).is_ok())
-            && let mut highest = self.highest_head.lock()
-            && is_higher(&highest)
         {
-            *highest = Some(head.clone());
+            self.raise_highest_head(&head);
         }
         let Range { start, end } = header.get_positions();
         let chunk = chunk.and_then(|chunk| chunk.decode(source, start..end, recent_head));
@@ -318,6 +324,7 @@ impl PendingRequest<'_> {
         let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
         let Response::Chunk(chunk) = response else { return None };
         let chunk = chunk.decode(self.source, positions, self.recent_head.clone());
+        self.requester.lock_selector().record_arrival();
         // A source that cuts its chunks short would multiply the round trips.
         chunk.filter(|it| it.get_end() == end || it.byte_count >= CHUNK_BYTES)
     }
@@ -326,6 +333,7 @@ impl PendingRequest<'_> {
         let chunk = self.receive_chunk(positions).await?;
         let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
         if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
+            selector.record_chunk_interval(self.source, self.started_at);
             selector.record_chunk(self.source, latency);
         } else {
             selector.record_response(self.source, latency);

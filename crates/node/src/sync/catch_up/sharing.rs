@@ -2,8 +2,9 @@
 //!
 //! They cut ranges at the same positions, and assign each chunk to one of them. That one fetches it when
 //! the first of them asks, verifies it, and keeps it until its own import. Any of them may be faulty, so
-//! a chunk that is refused or overdue comes from the ordinary sources.
+//! a chunk that is overdue or repeatedly refused comes from the ordinary sources.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::pin::pin;
@@ -20,6 +21,10 @@ use super::requests::Requester;
 
 /// Peers may ask for the chunks of this many nominal ranges after the ledger's end.
 const MAX_PREFETCHED_RANGE_COUNT: u64 = 8;
+
+/// A member whose download has ended refuses its chunks. All others would then take those from voters,
+/// so they first ask the members that rank next.
+const MAX_ASKED_MEMBER_COUNT: usize = 3;
 
 /// Returns the current sources of a range.
 pub(super) type SourceLister = Arc<dyn Fn() -> Vec<ValidatorIndex> + Send + Sync>;
@@ -60,7 +65,8 @@ impl SharedChunks {
 
 impl Requester {
     /// Downloads a prefix of the shared chunk at `positions` from the member of `group` to which it is
-    /// assigned. `fetch_directly` replaces that request once it has failed or is overdue.
+    /// assigned. `fetch_directly` replaces that request once it has failed or is overdue, and must not wait
+    /// for the window behind the chunks of later ranges.
     pub async fn fetch_shared_chunk<E>(
         self: &Arc<Self>,
         group: &[ValidatorIndex],
@@ -72,30 +78,31 @@ impl Requester {
         let get_rank = |member: &ValidatorIndex| {
             Digest::hash_value("kiravale/chunk/v1", &(positions.start, member))
         };
-        let peer = (group.iter().copied().max_by_key(get_rank)).filter(|&it| {
-            Some(it) != self.own_index && !self.shared_chunks.contains_chunk(&positions)
-        });
-        let Some(peer) = peer else {
-            return match self.fetch_chunk_for_group(positions).await {
-                Some(chunk) => Ok(chunk),
-                None => fetch_directly.await,
-            };
-        };
+        let mut members = group.to_vec();
+        members.sort_by_cached_key(|member| Reverse(get_rank(member)));
         let peers = self.list_connected_peers();
-        if self.lock_selector().is_late(peer, &peers) {
-            return fetch_directly.await;
+        for peer in members.into_iter().take(MAX_ASKED_MEMBER_COUNT) {
+            if Some(peer) == self.own_index || self.shared_chunks.contains_chunk(&positions) {
+                match self.fetch_chunk_for_group(positions).await {
+                    Some(chunk) => return Ok(chunk),
+                    None => break,
+                }
+            }
+            if self.lock_selector().is_late(peer, &peers) {
+                continue;
+            }
+            let mut request = pin!(self.request_shared_chunk(peer, positions.clone()));
+            tokio::select! {
+                chunk = &mut request => if let Some(chunk) = chunk {
+                    return Ok(chunk);
+                },
+                () = wait_until_overdue(self, &peers, CHUNK_HEDGE_FACTOR) => return tokio::select! {
+                    Some(chunk) = request => Ok(chunk),
+                    result = fetch_directly => result,
+                },
+            }
         }
-        let mut request = pin!(self.request_shared_chunk(peer, positions));
-        tokio::select! {
-            chunk = &mut request => match chunk {
-                Some(chunk) => Ok(chunk),
-                None => fetch_directly.await,
-            },
-            () = wait_until_overdue(self, &peers, CHUNK_HEDGE_FACTOR) => tokio::select! {
-                Some(chunk) = request => Ok(chunk),
-                result = fetch_directly => result,
-            },
-        }
+        fetch_directly.await
     }
 
     /// Returns a verified prefix of `positions`, if those are a shared chunk that this validator needs

@@ -1,6 +1,6 @@
 //! Chooses the source of each request, the number of requests in flight, and when one is overdue.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
@@ -27,6 +27,9 @@ const RETENTION_FACTOR: u32 = 4;
 const TARGET_LATENCY_FACTOR: u32 = 8;
 const MIN_TARGET_LATENCY: Duration = Duration::from_secs(1);
 const MAX_TARGET_LATENCY: Duration = Duration::from_secs(4);
+/// Beyond f + 1 requests, at most as many are in flight as were answered in this time. A longer queue would
+/// only delay the imports, and the repetition of a request that a slow source holds.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(2);
 /// The factor by which the length of a range grows or shrinks.
 const RANGE_FACTOR: u64 = 4;
 
@@ -35,6 +38,8 @@ pub(super) struct SourceSelector {
     excluded: ValidatorSet,
     sources: HashMap<ValidatorIndex, SourceState>,
     window: usize,
+    /// When the last [`MAX_WINDOW`] chunks arrived, the oldest first.
+    arrival_times: VecDeque<Instant>,
     chunk_bytes: u64,
     range_bytes: u64,
     weak_quorum: usize,
@@ -55,6 +60,8 @@ struct SourceState {
     sample: Option<(Duration, Instant)>,
     /// The lowest latency of a recent response, and its time.
     fastest_response: Option<(Duration, Instant)>,
+    /// The moving average of the time between two chunks while requests wait, and when the last arrived.
+    chunk_interval: Option<(Duration, Instant)>,
 }
 
 impl SourceSelector {
@@ -64,6 +71,7 @@ impl SourceSelector {
             sources: HashMap::new(),
             // The first requests reach f + 1 sources, so that each can be judged against the others.
             window: weak_quorum.max(MIN_WINDOW),
+            arrival_times: VecDeque::new(),
             // Until then a chunk may be repeated f times.
             chunk_bytes: (CHUNK_BYTES / (weak_quorum as u64 - 1).max(1)).max(MIN_CHUNK_BYTES),
             range_bytes: CHUNK_BYTES,
@@ -95,10 +103,10 @@ impl SourceSelector {
         self.excluded.contains(source)
     }
 
-    /// Returns whether `peer` is excluded, or has held a shared request for half of the hedge delay of `sources`.
+    /// Returns whether `peer` is excluded, or has held a shared request for the hedge delay of `sources`.
     pub fn is_late(&self, peer: ValidatorIndex, sources: &[ValidatorIndex]) -> bool {
         let started_at = self.sources.get(&peer).and_then(|state| state.shared_start_times.first());
-        let max_age = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR) / 2;
+        let max_age = self.get_hedge_delay(sources, CHUNK_HEDGE_FACTOR);
         self.is_excluded(peer) || started_at.is_some_and(|time| time.elapsed() > max_age)
     }
 
@@ -110,9 +118,12 @@ impl SourceSelector {
     }
 
     pub fn is_window_full(&self) -> bool {
-        let counts =
-            self.sources.values().map(|it| it.start_times.len() + it.shared_start_times.len());
-        counts.sum::<usize>() >= self.window
+        self.count_requests() >= self.get_request_limit()
+    }
+
+    /// Returns what arrives in about a quarter of [`MAX_QUEUE_DURATION`].
+    pub fn get_short_range_bytes(&self) -> u64 {
+        (self.get_request_limit() as u64 * self.chunk_bytes / 4).max(CHUNK_BYTES)
     }
 
     /// Returns the nominal length of the next range's chunks. On a slow link they are short, so that a
@@ -136,7 +147,8 @@ impl SourceSelector {
     }
 
     /// Returns the age at which a request is overdue: `factor` times a latency that f + 1 of
-    /// `sources`, or all of them, have reached. A slow local link raises it, and f sources cannot.
+    /// `sources`, or all of them, have reached. A slow local link raises it, and f sources cannot. Nor can
+    /// more sources with full uplinks, while others show that the local link is fast.
     pub fn get_hedge_delay(&self, sources: &[ValidatorIndex], factor: u32) -> Duration {
         // A full link makes sources seem silent, which removes them from `sources`.
         let former_sources = self.sources.iter().filter_map(|(source, state)| {
@@ -153,7 +165,8 @@ impl SourceSelector {
         let mut latencies: Vec<_> = sources.map(get_latency).collect();
         latencies.sort_unstable();
         let latency = latencies.get(latencies.len().saturating_sub(self.weak_quorum));
-        (factor * latency.copied().flatten().unwrap_or_default()).max(MIN_TIMEOUT)
+        let latency = latency.copied().flatten().unwrap_or_default();
+        (factor * latency.min(self.get_fast_latency().unwrap_or(latency))).max(MIN_TIMEOUT)
     }
 
     pub fn start_request(&mut self, source: ValidatorIndex, started_at: Instant) {
@@ -202,6 +215,9 @@ impl SourceSelector {
             if self.chunk_bytes == CHUNK_BYTES || latency < MIN_TARGET_LATENCY {
                 self.window = (self.window + 1).min(MAX_WINDOW);
             }
+        } else if self.get_fast_latency().is_some_and(|it| it < MIN_TARGET_LATENCY) {
+            // This source is slow. With a smaller window, those that are slow would hold all of it.
+            return;
         } else if self.window > MIN_WINDOW {
             self.window -= 1;
             return;
@@ -213,6 +229,22 @@ impl SourceSelector {
             self.chunk_bytes + step_bytes
         };
         self.chunk_bytes = byte_count.clamp(MIN_CHUNK_BYTES, CHUNK_BYTES);
+    }
+
+    /// Records the arrival of any chunk.
+    pub fn record_arrival(&mut self) {
+        if self.arrival_times.len() == MAX_WINDOW {
+            self.arrival_times.pop_front();
+        }
+        self.arrival_times.push_back(Instant::now());
+    }
+
+    /// Records how long `source` took for a full chunk that was requested at `started_at`.
+    pub fn record_chunk_interval(&mut self, source: ValidatorIndex, started_at: Instant) {
+        let last = &mut self.sources.entry(source).or_default().chunk_interval;
+        let sample = last.map_or(started_at, |(_, time)| time.max(started_at)).elapsed();
+        let interval = last.map_or(sample, |(interval, _)| (3 * interval + sample) / 4);
+        *last = Some((interval, Instant::now()));
     }
 
     /// An outage delays only requests that overlap, whereas a slow link also delays the next ones.
@@ -230,6 +262,24 @@ impl SourceSelector {
     pub fn record_failure(&mut self, source: ValidatorIndex) {
         let latency = self.sources.entry(source).or_default().get_latency();
         self.set_latency(source, latency.max(MIN_TIMEOUT));
+    }
+
+    pub fn count_requests(&self) -> usize {
+        self.sources.values().map(|it| it.start_times.len() + it.shared_start_times.len()).sum()
+    }
+
+    fn get_request_limit(&self) -> usize {
+        let arrivals = self.arrival_times.iter().filter(|it| it.elapsed() < MAX_QUEUE_DURATION);
+        self.window.min(self.weak_quorum.max(MIN_WINDOW) + arrivals.count())
+    }
+
+    /// Returns the first quartile of the sources' recent latencies. A slow local link raises all of them.
+    fn get_fast_latency(&self) -> Option<Duration> {
+        let samples = self.sources.values().filter_map(|state| state.sample);
+        let recent_samples = samples.filter(|(_, time)| time.elapsed() < RESPONSE_RETENTION);
+        let mut latencies = Vec::from_iter(recent_samples.map(|(latency, _)| latency));
+        latencies.sort_unstable();
+        latencies.get(latencies.len() / 4).copied()
     }
 
     /// Returns an upper bound of the nearest source's round trip, which no shorter chunk can avoid.
@@ -263,7 +313,11 @@ impl SourceState {
 
     /// Returns how long the requests in flight take, if that exceeds the target.
     fn get_backlog(&self) -> Option<Duration> {
-        let latency = self.start_times.first()?.elapsed().max(self.get_latency());
+        // Without that prediction, the only source with no backlog would get all requests of a new range.
+        let interval = self.chunk_interval.map_or(Duration::ZERO, |(interval, _)| interval);
+        let predicted_latency = interval * (self.start_times.len() as u32 + 1);
+        let latency =
+            self.start_times.first()?.elapsed().max(self.get_latency()).max(predicted_latency);
         (latency > self.get_target_latency()).then_some(latency)
     }
 
@@ -334,6 +388,46 @@ mod tests {
             (0..request_count).for_each(|_| selector.start_request(source, Instant::now()));
         }
         assert_eq!(selector.select_source([SOURCES[0], SOURCES[1]]), Some(SOURCES[1]));
+    }
+
+    #[test]
+    fn the_only_source_without_a_backlog_does_not_get_all_requests_of_a_range() {
+        let mut selector = SourceSelector::new(2);
+        for (source, latency_ms) in [(SOURCES[0], 200), (SOURCES[1], 200), (SOURCES[1], 2000)] {
+            selector.record_chunk(source, Duration::from_millis(latency_ms));
+        }
+        selector.record_chunk_interval(SOURCES[0], Instant::now() - Duration::from_millis(200));
+        selector.start_request(SOURCES[1], Instant::now());
+        for _ in 0..20 {
+            let source = selector.select_source([SOURCES[0], SOURCES[1]]).unwrap();
+            selector.start_request(source, Instant::now());
+        }
+        assert!(selector.sources[&SOURCES[1]].start_times.len() > 1);
+    }
+
+    #[test]
+    fn the_requests_in_flight_follow_the_recent_arrivals() {
+        let mut selector = SourceSelector::new(2);
+        (0..MAX_WINDOW).for_each(|_| selector.record_chunk(SOURCES[0], DEFAULT_LATENCY));
+        selector.arrival_times.extend([Instant::now() - MAX_QUEUE_DURATION; 20]);
+        selector.arrival_times.extend([Instant::now() + MAX_TIMEOUT; 3]);
+        while !selector.is_window_full() {
+            selector.start_request(SOURCES[0], Instant::now());
+        }
+        assert_eq!(selector.count_requests(), MIN_WINDOW + 3);
+    }
+
+    #[test]
+    fn slow_sources_beside_a_fast_one_change_neither_the_window_nor_the_hedge_delay() {
+        let mut selector = SourceSelector::new(2);
+        (0..10).for_each(|_| selector.record_chunk(SOURCES[2], DEFAULT_LATENCY));
+        let fast_sample = selector.sources.get_mut(&SOURCES[2]).unwrap().sample.as_mut();
+        fast_sample.unwrap().1 += MAX_TIMEOUT;
+        for &source in &SOURCES[..2] {
+            selector.record_chunk(source, 4 * MIN_TIMEOUT);
+        }
+        assert_eq!(selector.window, MIN_WINDOW + 10);
+        assert_eq!(selector.get_hedge_delay(&SOURCES, 4), MIN_TIMEOUT);
     }
 
     #[test]

@@ -224,7 +224,11 @@ async fn run_transfer(filter: ResponseFilter, is_lying: bool) -> Transfer {
     let TestNetwork { nodes, core, ledger_queue, received_bytes } =
         connect_nodes(&fixture, readers, filter, is_lying).await;
     let (_, goal, requester) = &nodes[3];
-    goal.send_replace(CatchUpGoal { target_height, sources: SOURCES.to_vec() });
+    goal.send_replace(CatchUpGoal {
+        target_height,
+        is_target_final: false,
+        sources: SOURCES.to_vec(),
+    });
 
     let import = tokio::task::spawn_blocking(move || {
         while destination.get_reader().get_byte_count() < ledger_bytes {
@@ -437,7 +441,11 @@ fn a_peer_that_downloads_is_a_source_only_of_the_blocks_that_it_has() {
     let build_peer =
         |height| kiravale_consensus::PeerStatus { height: Height(height), ..Default::default() };
     let status = Status { peers: [300, 990, 1000].map(build_peer).into(), ..Status::default() };
-    let goal = CatchUpGoal { target_height: Height(1000), sources: SOURCES.into() };
+    let goal = CatchUpGoal {
+        target_height: Height(1000),
+        is_target_final: false,
+        sources: SOURCES.into(),
+    };
     assert_eq!(goal.list_holders(&status, Height(300)), SOURCES);
     for height in [301, 1005] {
         assert_eq!(goal.list_holders(&status, Height(height)), SOURCES[1..]);

@@ -182,7 +182,7 @@ impl Process {
                 // The builder is shared, and another validator may still need the blocks.
                 Action::DiscardBlocks(_) => {}
                 Action::CheckLedger { .. } => self.push_ledger_work(LedgerWork::Check, env),
-                Action::CatchUp { target_height, sources } => {
+                Action::CatchUp { target_height, sources, .. } => {
                     self.set_catch_up_goal(target_height, sources, env)
                 }
                 Action::Refuse(requests, _) => self.refuse_requests(&requests, env),

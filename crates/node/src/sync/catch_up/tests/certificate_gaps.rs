@@ -45,7 +45,11 @@ fn import_ranges(
     ledger: &mut Ledger,
     target_height: Height,
 ) -> Result<(), ImportError> {
-    network.nodes[3].1.send_replace(CatchUpGoal { target_height, sources: SOURCES.to_vec() });
+    network.nodes[3].1.send_replace(CatchUpGoal {
+        target_height,
+        is_target_final: false,
+        sources: SOURCES.to_vec(),
+    });
     while ledger.get_chain_state().header.height < target_height {
         let command = network.ledger_queue.take_first(Some(Instant::now() + TEST_TIMEOUT));
         let Some(LedgerCommand::Import(range, reply)) = command else {
