@@ -85,14 +85,28 @@ fn relayed_chains_with_a_full_pipeline_cause_no_stall() {
 /// On these processors the colluders' lanes keep a batch queued for verification at all times.
 #[test]
 fn signature_flood_does_not_starve_admission() {
+    assert_no_stall(&run_on_slow_processors(read_workload("search/seven"), "signature_flood"));
+}
+
+/// L4: saturated voters lack f + 1 statements, so each verifies the honest batches of a draw itself.
+/// In these seeds it votes for its own proposal if those wait behind the colluders' batches.
+#[test]
+fn signature_flood_does_not_delay_the_votes_of_a_draw() {
+    for seed in [5, 19, 35, 61, 83] {
+        let mut workload = read_workload("search/seven");
+        workload.apply_seed(seed).unwrap();
+        assert_no_stall(&run_on_slow_processors(workload, "signature_flood_with_stall"));
+    }
+}
+
+fn run_on_slow_processors(workload: Workload, strategy_name: &str) -> LoadReport {
     let settings = LoadSettings {
         cores: 2.try_into().unwrap(),
         processor: Processor::Avx2,
         cost_scale: 2.0,
         ..LoadSettings::default()
     };
-    let strategy = read_strategy("signature_flood");
-    assert_no_stall(&run_to_completion(&read_workload("search/seven"), &settings, Some(&strategy)));
+    run_to_completion(&workload, &settings, Some(&read_strategy(strategy_name)))
 }
 
 #[test]

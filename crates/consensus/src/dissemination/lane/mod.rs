@@ -9,6 +9,7 @@ mod announcement_budget;
 mod announcer;
 mod fetching;
 mod ordering;
+mod overdue_queue;
 mod own_lane;
 mod reannouncement;
 mod send_window;
@@ -24,6 +25,7 @@ use kiravale_types::{
 };
 
 use self::announcer::Announcer;
+use self::overdue_queue::OverdueQueue;
 pub(crate) use self::own_lane::OwnLane;
 use self::slots::{Lane, Slot, Validity};
 use self::verification::{VerificationRole, is_designated_verifier, is_saturated};
@@ -51,8 +53,8 @@ pub(crate) struct Lanes {
     /// The batches that wait to be verified together, at `verify_at` or for a proposal.
     paced_batches: Vec<BatchId>,
     verify_at: Duration,
-    /// The batches whose statements are late, oldest first.
-    overdue_batches: VecDeque<BatchId>,
+    /// The batches whose statements are late.
+    overdue_batches: OverdueQueue,
     /// The request count of each of those that the driver is verifying.
     overdue_jobs: BTreeMap<BatchId, usize>,
     /// The running verifications whose ids are of an earlier set, and name another key in this one.
@@ -95,7 +97,7 @@ impl Lanes {
             reannounce_at: Duration::ZERO,
             paced_batches: Vec::new(),
             verify_at: Duration::ZERO,
-            overdue_batches: VecDeque::new(),
+            overdue_batches: OverdueQueue::default(),
             overdue_jobs: BTreeMap::new(),
             stale_jobs: BTreeSet::new(),
             proposers: ValidatorSet::default(),
@@ -268,7 +270,7 @@ impl Lanes {
             self.arrivals.pop_front();
             if is_unverified {
                 env.count_branch("verification_statements_late");
-                self.overdue_batches.push_back(id);
+                self.queue_overdue_batch(id);
             }
             if is_unannounced {
                 self.announcer.add_broadcast(id);
@@ -278,7 +280,10 @@ impl Lanes {
 
     pub fn count_items(&self) -> usize {
         let slot_count: usize = self.lanes.iter().map(|lane| lane.slots.len()).sum();
-        slot_count + self.announcer.count_items() + self.arrivals.len() + self.overdue_batches.len()
+        slot_count
+            + self.announcer.count_items()
+            + self.arrivals.len()
+            + self.overdue_batches.count_batches()
     }
 
     pub fn append_records(&self, records: &mut Vec<Record>) {

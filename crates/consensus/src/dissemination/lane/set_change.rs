@@ -21,12 +21,13 @@ impl Lanes {
         let reindex_id =
             |id: &mut BatchId| by_key.map_batch_id(*id).map(|next| *id = next).is_some();
         self.arrivals.retain_mut(|(_, id)| reindex_id(id));
-        self.overdue_batches.retain_mut(reindex_id);
+        self.overdue_batches.reindex(by_key);
         self.paced_batches.retain_mut(reindex_id);
         self.announcer.reindex(&env.config, by_key);
         by_key.move_values(&mut self.lanes, || Lane::new(&env.config));
-        for (owner, lane) in env.get_committee().iter_validators().zip(&mut self.lanes) {
-            self.overdue_batches.extend(lane.enter_next_set(env, (previous, by_key), owner));
+        for owner in env.get_committee().iter_validators() {
+            let ids = self.lanes[owner.as_usize()].enter_next_set(env, (previous, by_key), owner);
+            ids.into_iter().for_each(|id| self.queue_overdue_batch(id));
         }
         for set in [&mut self.proposers, &mut self.active_voters, &mut self.late_lanes] {
             *set = by_key.map_set(*set);
@@ -39,7 +40,9 @@ impl Lanes {
     pub fn finish_stale_job(&mut self, id: &BatchId) -> bool {
         self.overdue_jobs.remove(id);
         let is_stale = self.stale_jobs.remove(id);
-        self.overdue_batches.extend(is_stale.then_some(*id));
+        if is_stale {
+            self.queue_overdue_batch(*id);
+        }
         is_stale
     }
 }

@@ -90,12 +90,17 @@ impl Lanes {
         }
     }
 
+    pub(super) fn queue_overdue_batch(&mut self, id: BatchId) {
+        let batch = self.get_slot(&id).and_then(|slot| slot.batch.as_ref());
+        self.overdue_batches.push_batch(id, batch.map_or(0, |batch| batch.get_requests().len()));
+    }
+
     /// Verifies the batches whose statements are late, a few at a time. The driver cannot cancel a
     /// job, and statements may still arrive for a batch that waits here.
     pub(super) fn verify_overdue_batches(&mut self, env: &mut Environment) {
-        while let Some(id) = self.overdue_batches.pop_front_if(|_| {
-            self.overdue_jobs.values().sum::<usize>() < MAX_OVERDUE_SIGNATURE_COUNT
-        }) {
+        while self.overdue_jobs.values().sum::<usize>() < MAX_OVERDUE_SIGNATURE_COUNT
+            && let Some(id) = self.overdue_batches.pop_batch()
+        {
             let slot = self.get_slot(&id).filter(|slot| slot.validity == Validity::Unknown);
             if let Some(batch) = slot.and_then(|slot| slot.batch.as_ref()) {
                 self.overdue_jobs.insert(id, batch.get_requests().len());
