@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 
 OUTAGE_MESSAGE = 'see "A missing directory" in docs/runbooks.md'
@@ -315,6 +317,43 @@ def test_validators_use_and_return_to_the_volume_to_which_a_directory_was_moved(
         check_recovery(devnet, entry)
         for validator in AFFECTED:
             devnet.require_vote(validator)
+
+
+@mark_open_bug("K938")
+def test_over_f_validators_whose_mount_points_are_on_another_file_system_vote_after_a_restart(
+    devnet: Devnet,
+) -> None:
+    def start_validators(stack: ExitStack, old: str, new: str) -> None:
+        for validator in AFFECTED:
+            exchange_directory(devnet, validator, "vote-log", old, new)
+            stack.enter_context(devnet.run_validator(validator))
+
+    device = devnet.path.stat().st_dev
+    parent = next(path for path in ["/dev/shm", "/var/tmp"] if os.stat(path).st_dev != device)
+    with tempfile.TemporaryDirectory(dir=parent) as mount_points:
+        with ExitStack() as stack:
+            for validator in AFFECTED:
+                devnet.require_vote(validator)
+                devnet.stop_devnet_validator(validator)
+                substitute_path = get_side_path(devnet, "substitute", validator)
+                substitute_path.symlink_to(tempfile.mkdtemp(dir=mount_points))
+                exchange_directory(devnet, validator, "vote-log", "original", "substitute")
+                stack.enter_context(devnet.run_validator(validator))
+                devnet.require_vote(validator)
+            entry = devnet.submit_record("LC-1", "issued")["entry"]
+        with ExitStack() as stack:
+            start_validators(stack, "substitute", "original")
+            phases = read_phases(devnet, 4)
+        if "rejoining" in phases:
+            # The runbook's remedy must work while the bug is open.
+            with ExitStack() as stack:
+                start_validators(stack, "original", "substitute")
+                assert read_phases(devnet, 4) == ["voting"] * 4
+                with devnet.pause_validators(*AFFECTED):
+                    for validator in AFFECTED:
+                        exchange_directory(devnet, validator, "vote-log", "substitute", "original")
+                check_recovery(devnet, entry)
+        require_promise("rejoining" not in phases, "over f validators wait for a Rejoin")
 
 
 def test_ledger_that_returns_after_a_run_without_it_has_an_unknown_end(devnet: Devnet) -> None:

@@ -8,6 +8,6 @@
 
 **Fix.** It is the target's name with `.tmp`, and the repeated move deletes it first.
 
-**Test.** `repeated_move_leaves_no_temporary_copy_of_the_key`.
+**Test.** `repeated_move_leaves_no_temporary_copy_of_the_key`. The script that showed the bug passes once its kill also matches the new temporary name.
 
 **Cost.** None.

@@ -41,5 +41,16 @@ Both copies now record their directory as that of the last vote at once, so a cr
 
 **Cost.** Five fsyncs per rotation of the log, unmeasured, and only in a substitute. A directory that replaces a lost one on the data volume counts as a substitute for good.
 
-**Limits.** A mount point on another file system than the data directory has no links. A `ledger/` is not copied, because the peers have its blocks
-unless a quorum has hidden them at once. The runbook covers both.
+## What stays open
+
+A mount point on another file system than the data directory has no links, so over f such validators that restart with their volumes halt.
+`test_over_f_validators_whose_mount_points_are_on_another_file_system_vote_after_a_restart` is the expected failure. It also runs the runbook's remedy.
+
+| Option | Verdict, by reading |
+|---|---|
+| Keep the links beside the mount point | That is outside the data directory, and a service may not write there |
+| Write each record to the data directory too | It doubles the fsyncs of every vote, and a deliberate move looks like a substitute for good |
+| Vote from the volume's log | It lacks the later votes. A rule as weak forked the ledger in [K1020](bug-k1020-outdated-vote-logs-fork.md) |
+
+The links are also stale or absent from a `reconstruct-log`, an interrupted `replace-storage-secret` or a kill during their renewal until the next start without the volume.
+A `ledger/` is not copied, because the peers have its blocks unless a quorum has hidden them at once. No test shows these cases, and the runbook covers them.

@@ -23,7 +23,7 @@ use crate::storage::directory_guard::{DirectoryGuard, compute_mount_id};
 use crate::storage::directory_lock::{DirectoryLock, is_directory_locked};
 use crate::storage::key_check::{OWNER_FILE, check_retired_key, is_rotation_proven};
 use crate::storage::key_directory::bind_key_directory;
-use crate::storage::key_replacement::move_next_key;
+use crate::storage::key_replacement::{move_next_key, record_rotation};
 use crate::storage::log_recovery::{
     UPGRADE_FILE, create_log, replace_empty_log_key, replace_log_key,
 };
@@ -369,21 +369,25 @@ impl DataDirectory {
             true => Vec::new(),
             false => self.secret_file.unwrap_secrets(committee, &next_key)?,
         };
+        let (new_key, previous_key) = (next_key.get_public_key(), self.rotated_key.lock().clone());
+        let previous_key = previous_key.filter(|it| self.find_rotated_key(committee, it).is_some());
+        let old_key = previous_key.as_ref().unwrap_or(&key);
         let storage =
             self.secret_file.load_secret(committee, keys, &mut |secret, next_secret| {
-                if is_approved || stored_secrets.contains(secret) {
-                    return replace_key(secret, next_secret);
-                }
-                let convert_log = || replace_empty_log_key(&self.path, secret, next_secret);
-                self.guard.log_lock.run_before_votes(convert_log).transpose()?;
-                replace_key(next_secret, next_secret).map(|_| true)
+                let is_complete = if is_approved || stored_secrets.contains(secret) {
+                    replace_key(secret, next_secret)?
+                } else {
+                    let convert_log = || replace_empty_log_key(&self.path, secret, next_secret);
+                    self.guard.log_lock.run_before_votes(convert_log).transpose()?;
+                    replace_key(next_secret, next_secret).map(|_| true)?
+                };
+                // The next key is about to wrap the secret file, and the stored sets may be lost.
+                record_rotation(&self.path, committee.get_ledger_id(), old_key, new_key);
+                Ok(is_complete)
             })?;
-        let new_key = next_key.get_public_key();
-        let previous_key = self.rotated_key.lock().replace(next_key.clone());
-        let old_key =
-            previous_key.filter(|it| self.find_rotated_key(committee, it).is_some()).unwrap_or(key);
+        *self.rotated_key.lock() = Some(next_key.clone());
         // A mount point cannot be renamed or replaced. Each start then finds the next key again.
-        if let Err(error) = move_next_key(&self.path, newest_set, &old_key, new_key) {
+        if let Err(error) = move_next_key(&self.path, newest_set, old_key, new_key) {
             tracing::warn!(%error, "{UNMOVED_KEY_ADVICE}");
         }
         File::open(&self.path)?.sync_all()?;

@@ -51,10 +51,7 @@ pub(crate) fn move_next_key(
     old_key: &SecretKey,
     new_key: PublicKey,
 ) -> io::Result<()> {
-    if let Err(error) = record_rotation(data_directory, committee.get_ledger_id(), old_key, new_key)
-    {
-        tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
-    }
+    record_rotation(data_directory, committee.get_ledger_id(), old_key, new_key);
     let [key_path, next_path] = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
         .map(|name| data_directory.join(name));
     replace_key_file(&key_path, &next_path, |target_path| {
@@ -118,16 +115,21 @@ fn remove_copied_key(data_directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Durably adds the signature of `new_key` by `old_key`.
-fn record_rotation(
+/// Durably adds the signature of `new_key` by `old_key`, unless the file has it. It logs a failure.
+pub(crate) fn record_rotation(
     data_directory: &Path,
     ledger_id: &Digest,
     old_key: &SecretKey,
     new_key: PublicKey,
-) -> io::Result<()> {
-    let mut succession = load_key_succession(data_directory);
+) {
+    let stored = load_key_succession(data_directory);
+    let mut succession = stored.clone();
     succession.add_rotation(ledger_id, old_key, new_key);
-    store_key_succession(data_directory, &succession)
+    if succession != stored
+        && let Err(error) = store_key_succession(data_directory, &succession)
+    {
+        tracing::warn!(%error, "cannot store the retired validator key's signature of the new key");
+    }
 }
 
 fn read_succession_file(path: &Path) -> Result<KeySuccession> {

@@ -6,7 +6,7 @@ use kiravale_ledger::{
     FileFault, FileOperation, Ledger, LedgerOptions, Recovery, VoteLog, store_committee,
 };
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::key_file::write_key_file;
+use kiravale_types::key_file::{read_key_file, write_key_file};
 use tempfile::TempDir;
 
 use super::*;
@@ -146,6 +146,37 @@ fn rotation_replaces_the_secret_and_keeps_the_log_after_a_crash_at_any_step() {
                 assert!(!test.has_record_under(&test.first_secret));
             },
         );
+    }
+}
+
+/// Without both directories, only `key-succession` proves the rotation.
+#[test]
+fn interrupted_rotation_survives_the_loss_of_the_ledger_and_the_log() {
+    for call_index in 0.. {
+        let test = PendingRotation::new(true);
+        let path = test.directory.path();
+        let key_files = [DataDirectory::KEY_FILE, DataDirectory::NEXT_KEY_FILE]
+            .map(|name| (path.join(name), read_key_file(&path.join(name)).unwrap()));
+        let (operation, call_indexes) = (FileOperation::Rename, call_index..u64::MAX);
+        let fault = FileFault { path: path.to_owned(), operation, call_indexes }.inject_fault();
+        _ = test.load_secret();
+        let has_failed_call = fault.has_failed_call();
+        drop(fault);
+        // The move of the key is the last step, and no fault reaches it.
+        for (path, key) in key_files {
+            _ = fs::remove_file(&path);
+            write_key_file(&path, &key).unwrap();
+        }
+        for name in ["ledger", "vote-log"] {
+            fs::remove_dir_all(path.join(name)).unwrap();
+        }
+        let directory = DataDirectory::open(path).unwrap();
+        let error = directory.load_keys(&directory.load_committee()).err();
+        assert!(error.is_none(), "renames failed from call {call_index}: {error:?}");
+        if !has_failed_call {
+            assert!(call_index > 0);
+            break;
+        }
     }
 }
 
