@@ -83,8 +83,8 @@ three times the load they took half of it, which kept the validator behind. They
 | The peers' heights are reached, which we chose | Returned in five of five runs |
 
 The 30 s limit exists because only fetches return a validator to the live path while an owner withholds its batches.
-`no_batch_is_fetched_before_or_between_the_downloads_of_a_start` is the deterministic test. `test_optimistic_mode_returns_on_a_link_with_three_times_the_load`
-is no longer an expected failure. Both fail without the fix. With 2% loss, 50 Mbit/s and a load of 15, optimistic mode returned after 82 s in one run.
+[L11](bug-l11-returning-validators-stay-behind.md) later replaced that limit and its deterministic test. `test_optimistic_mode_returns_on_a_link_with_three_times_the_load`
+is no longer an expected failure, and fails without the fix. With 2% loss, 50 Mbit/s and a load of 15, optimistic mode returned after 82 s in one run.
 An idle gap of 18 MB now takes 19.0 to 20.8 MB, against 25.7 and 28.7.
 
 ## The traffic of a start with 31 validators
@@ -118,3 +118,18 @@ traffic exceeds twice a gap of a few MB. A validator that falls behind while it 
 `test_a_start_among_31_validators_receives_at_most_twice_its_gap` is expected to fail. A proxy counts the TCP and UDP payloads that reach the peer port until the gap of 100 KB is closed
 and each peer was heard. That gave 0.50 to 0.78 MB in ten runs, and 0.16 to 0.17 MB with four validators, with which the test passes. Its links have no delay, so the start is short.
 A first version also forwarded loopback's probes of 45 KB, and failed even with four validators.
+
+### Why protocol 5 cannot meet that bound
+
+A model-made run split the bytes of that test by connection and by datagram length, on a busy machine. The bound allows 100 KB besides the gap.
+
+| Traffic | KB |
+|---|---|
+| The gap | 106 |
+| TLS handshakes and hellos: 2,081 bytes on each of 90 connections, of which the ClientHello has 1,476 | 187 |
+| Other TCP bytes, mostly heads and certificates | 177 |
+| Datagrams of at least 1,200 bytes, which is the length of probes | 294 |
+| Shorter datagrams | 104 |
+
+The ClientHellos alone take 133 KB, and the peers send them before the validator can answer. So the test would fail even with no probe, certificate or heartbeat, and we built no
+variant without those. A fix needs one connection per link, which is another transport protocol, or a key exchange that is not post-quantum. Without probes the links would stay on TCP.

@@ -11,5 +11,3 @@
 **Test.** `a_cancelled_session_does_not_wait_for_its_next_range`. The case passes in 14 restarts on real processes.
 
 **Cost.** None.
-
-The change that caused it is [reverted](bug-l11-returning-validators-stay-behind.md). This fix and its test are in that patch.

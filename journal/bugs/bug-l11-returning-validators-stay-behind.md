@@ -1,8 +1,4 @@
-# L11: returning validators stay behind under load (open)
-
-**Only K1000 and K1001 below are fixed.** The other fixes and their tests are in [a patch](bug-l11-catch-up-under-load.patch), and the results are those of the patch. With it, seed 5 of
-`relayed_chains_with_a_full_pipeline_cause_no_stall` waits 5.30 s instead of 4.15. No honest core downloads or changes its stage in that run, so the patch probably only shifts the colluders' timing.
-The wait contains two lost draws, as in K5. The same test passed with the patch on an earlier commit. The expected failures are in `catch_up/tests/pipelining.rs`.
+# L11: returning validators stay behind under load (fixed for seven validators, open for ten of 31)
 
 **Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 
@@ -19,6 +15,7 @@ without that attempt and 7 of 12 with it. In a traced run, 4 MB arrived in time 
 | A download pursued the head, although the later batches arrived anyway | Each download of a subscribed validator has a final height. The live path then gets twice its duration, and more while it gains (`chain/live_path.rs`) | `steady_lag_ends_with_a_subscription_a_final_download_and_fetches` |
 | Queued batches were fetched after 40 ms and downloaded after 300 ms | A *bypassed* validator fetches only below the newest held batch of a lane, until the lane and the head stand still | `queued_batches_after_a_download_are_neither_fetched_nor_downloaded` |
 | Late answers were requested again from three holders. With 31 validators they kept arriving for 20 s. An open view also ended the pause of fetches | A bypassed validator waits 1 s for an answer, uses a quarter of the fetch window, and keeps its pause | `lost_batch_after_a_download_is_fetched_at_once_and_repeated_slowly` |
+| By a model-made review of the fix: after one download, a voter at the head fetched slowly in open views too, which restored a cause of [K5](bug-k5-lost-draws.md) | In an open view only a validator that is behind is bypassed | `batch_after_a_download_is_fetched_at_once_only_in_an_open_view` |
 | One voter with a late head made all returning validators subscribe 12 s behind, which overloaded the voters | The recent heads of f + 1 of the q voters show that the ledger commits | `late_head_of_one_peer_causes_no_early_subscription` |
 | The lag of the imports stayed above the 2 s at which a validator subscribes | It also subscribes at twice that, once the lag has not fallen for 8 s | The first test |
 
@@ -39,6 +36,20 @@ without that attempt and 7 of 12 with it. In a traced run, 4 MB arrived in time 
 - Final heights for all downloads, without the rules for fetches, failed that test in 21 of 24 runs: the earlier pause of 30 s had hidden the fetches.
 - Pausing all fetches while the head advances passed it in 24 of 24, but starved the fetches of batches that relays had dropped among 31 validators.
 - Postponing the newest batches' fetches by at most 1.2 s failed it in 2 of 18, because the queue was longer.
+
+## A simulated stall that the fix exposed
+
+With the fix, seed 5 of `relayed_chains_with_a_full_pipeline_cause_no_stall` waited 5.30 s instead of 4.15, although no honest core downloads in that run. So the fix was withheld at first.
+The colluders run the same core, and eight of them download. A build that selected the rules per validator showed that only those matter:
+
+| New rules in | Longest wait, s |
+|---|---|
+| No core | 4.15 |
+| The honest cores | 4.15, with an identical trace |
+| All cores | 5.30, or 5.19 with the rule for open views |
+
+The colluders' other timing thus found a stall that honest validators already had. One request waited 1.95 s at a colluder to which its client had failed over, and then for two terms of honest leaders that failed.
+Their voters verified overdue batches in arrival order, behind the colluders' backlog. [K1026](bug-k1026-overdue-verifications-in-arrival-order.md) corrects that, and the test is unchanged.
 
 ## Results
 
