@@ -22,6 +22,9 @@ only a hint, for the writer as for every reader.
 
 **Tests.** `untrusted_paths.rs`, the sweeps `edited_small_files.rs` and `edited_fields.rs`, and `link_that_appears_below_a_directory_without_links_is_not_followed` for a link that appears after the check.
 
+The sweeps also edit each setting of `config.toml`, every certificate record, the padding of run pages and, in `edited_earlier_formats.rs`, each field of `head`, `durable-length` and `tail-copy`.
+The access time of a file outside the directory shows a read. Those additions found no bug. A start follows a link in place of `config.toml`, `genesis.json`, `version` or a key, as operators may use one.
+
 **Cost.** A backup whose directories are symbolic links is refused. Mount points work. An extension first reads the whole backup to rebuild its
 indexes, without the limit of `--max-mb-s`: once after the upgrade, a key rotation or a change of the source, and each time without access to the key.
 

@@ -3,20 +3,23 @@
 //! log, the trade index and the validator sets.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
 use kiravale_cluster::ModeKind;
+use kiravale_node::NodeConfig;
 use kiravale_types::ValidatorIndex;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde_json::{Value, json};
 
 use crate::backup::read_files;
+use crate::edited_files::file_editor::{has_access_time, reset_access_time};
 use crate::loaded_cluster::LoadedCluster;
 use crate::set_changes::{execute_actions, prepare_rotation};
-use crate::support::{Workspace, wait_until};
+use crate::support::{Workspace, assert_contains, wait_until};
 
 const SECRET: &str = "-----BEGIN PRIVATE KEY-----\nthe-secret-line\n";
 const BACKUP: &str = "backup --accept-prefix --data-directory data --output backup";
@@ -32,6 +35,14 @@ const OPTIONAL_FILES: [&str; 8] = [
     "staged-binary",
     "vote-log-links",
     "vote-log-links.tmp",
+];
+/// An operator may replace these files by symbolic links.
+const LINKABLE_FILES: [&str; 5] = [
+    "data/config.toml",
+    "data/genesis.json",
+    "data/next-validator.key",
+    "data/validator.key",
+    "data/version",
 ];
 const LONG_FILES: [&str; 3] = ["damage.json", "directory-history.json", "genesis.json"];
 const DAMAGE_RECORD: &str =
@@ -84,6 +95,36 @@ fn list_edits(path: &Path) -> Vec<Edit> {
     edits
 }
 
+/// Returns the name of each setting with values for it, and whether each value is valid.
+fn list_setting_values() -> Vec<(String, Vec<(&'static str, bool)>)> {
+    let (address, rate) = (Some(([127, 0, 0, 1], 0).into()), NonZeroU32::new(1));
+    // It has no default, so a new setting must be added.
+    let config = NodeConfig {
+        peer_listen_address: address,
+        api_listen_address: address,
+        metrics_listen_address: address,
+        pin_bft_mode: true,
+        is_replica: true,
+        uplink_mbit_s: rate,
+        scrub_mb_s: rate,
+        read_key_mbit_s: rate,
+        read_total_mbit_s: rate,
+        read_lease_s: Some(0),
+        ledger_time_offset_s: Some(0),
+    };
+    let list_values = |value| match value {
+        toml::Value::String(_) => vec![("'127.0.0.1:0'", true), ("'127.0.0.1:65536'", false)],
+        toml::Value::Boolean(_) => vec![("true", true), ("false", true)],
+        toml::Value::Integer(1) => vec![("1", true), ("4294967295", true), ("0", false)],
+        _ => vec![("0", true), ("4294967295", true), ("4294967296", false)],
+    };
+    let settings = toml::Table::try_from(config).unwrap().into_iter();
+    let path_value = vec![("'../outside/file'", false)];
+    settings
+        .map(|(name, value)| (name, [list_values(value), path_value.clone()].concat()))
+        .collect()
+}
+
 fn list_names(workspace: &Workspace, directory: &str) -> Vec<PathBuf> {
     let entries = fs::read_dir(workspace.get_path(directory)).unwrap().map(Result::unwrap);
     let entries = entries
@@ -92,8 +133,13 @@ fn list_names(workspace: &Workspace, directory: &str) -> Vec<PathBuf> {
 }
 
 /// Runs each of `commands` on a copy of `original` in which `edit` has changed the file `name`.
-/// Returns whether all have succeeded.
-fn check_edit(original: &Workspace, name: &Path, edit: &Edit, commands: &[&str]) -> Result<bool> {
+/// Returns the output of each command that has failed.
+fn check_edit(
+    original: &Workspace,
+    name: &Path,
+    edit: &Edit,
+    commands: &[&str],
+) -> Result<Vec<String>> {
     println!("{name:?}: {edit:?}");
     let workspace = Workspace::new_in_memory(1 << 30);
     let (root, sources) =
@@ -111,7 +157,8 @@ fn check_edit(original: &Workspace, name: &Path, edit: &Edit, commands: &[&str])
         Edit::Fifo => mknodat(CWD, path, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0)?,
         Edit::Content(content) => fs::write(path, content)?,
     }
-    let mut is_accepted = true;
+    reset_access_time(&root.join("outside/file"));
+    let mut refusals = Vec::new();
     for arguments in commands {
         let mut command = workspace.start_command(arguments);
         wait_until(&format!("`{arguments}` starts a validator or exits"), || {
@@ -120,17 +167,20 @@ fn check_edit(original: &Workspace, name: &Path, edit: &Edit, commands: &[&str])
         });
         let (output, code) = (command.read_output(), command.get_exit_status().map(|it| it.code()));
         assert!(matches!(code, None | Some(Some(0 | 1))), "`{arguments}` exited with {code:?}");
-        is_accepted &= code != Some(Some(1));
         assert!(
             !output.contains("panicked") && !output.contains("the-secret-line"),
             "`{arguments}`"
         );
+        refusals.extend((code == Some(Some(1))).then_some(output));
     }
+    let is_followed =
+        matches!(edit, Edit::Link(_)) && LINKABLE_FILES.iter().any(|it| name == Path::new(it));
+    assert!(is_followed || !has_access_time(&root.join("outside/file")), "outside/file was read");
     assert_eq!(read_files(&root.join("outside")), files);
     for path in list_names(&workspace, "backup").iter().map(|name| root.join(name)) {
         assert!(path.is_symlink() || fs::read(&path)? != SECRET.as_bytes(), "{path:?} is a copy");
     }
-    Ok(is_accepted)
+    Ok(refusals)
 }
 
 /// Returns a stopped cluster, which keeps its addresses reserved. Its workspace has the directory `data` of
@@ -155,7 +205,7 @@ fn check_files(original: &Workspace, names: Vec<PathBuf>, commands: [&str; 2]) -
     let mut results = Vec::new();
     for name in names {
         for edit in list_edits(&original.get_path("").join(&name)) {
-            results.push(check_edit(original, &name, &edit, &commands)?);
+            results.push(check_edit(original, &name, &edit, &commands)?.is_empty());
         }
     }
     assert!(results.contains(&true) && results.contains(&false), "{commands:?}: {results:?}");
@@ -191,4 +241,29 @@ async fn no_edit_of_a_small_file_of_a_backup_reaches_another_file_or_blocks_a_co
     let other_names = ["ledger/validator-sets.json", "storage-secret", "validator.key", "version"];
     names.extend(other_names.map(|name| Path::new("backup").join(name)));
     check_files(workspace, names, [RESTORE, BACKUP])
+}
+
+#[tokio::test]
+async fn each_edited_setting_is_used_or_refused_with_its_line() -> Result<()> {
+    let LoadedCluster { workspace, .. } = &create_files().await?;
+    let config: toml::Table = workspace.read_file("data/config.toml").parse()?;
+    for (name, values) in list_setting_values() {
+        let mut other_settings = config.clone();
+        other_settings.remove(&name);
+        for (value, is_valid) in values {
+            let edit = Edit::Content(format!("{name} = {value}\n{other_settings}").into());
+            for (path, command) in [("data/config.toml", START), ("backup/config.toml", RESTORE)] {
+                let refusals = check_edit(workspace, Path::new(path), &edit, &[command])?;
+                // A validator's key is no auditor's.
+                let is_wrong_role =
+                    (name.as_str(), value, command) == ("is_replica", "true", START);
+                assert_eq!(refusals.is_empty(), is_valid && !is_wrong_role, "{refusals:?}");
+                for output in refusals {
+                    assert_contains(&output, if is_wrong_role { "replica" } else { "config.toml" });
+                    assert!(is_wrong_role || output.contains("line 1"), "{output}");
+                }
+            }
+        }
+    }
+    Ok(())
 }

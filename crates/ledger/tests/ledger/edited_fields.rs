@@ -1,5 +1,5 @@
 //! Every field of the files that a start, a backup or a restore reads, edited without the secret and
-//! with its checksum recomputed. The result is a repair or a refusal, and no file outside changes.
+//! with its checksum recomputed. The result is a repair or a refusal, and no file outside is accessed.
 
 use std::fs;
 use std::ops::Range;
@@ -15,13 +15,16 @@ use kiravale_types::encoding::encode;
 use rayon::prelude::*;
 use tempfile::TempDir;
 
-use crate::file_editor::{find_record_bytes, list_stored_files, overwrite_bytes};
+use crate::file_editor::{
+    find_record_bytes, has_access_time, list_stored_files, overwrite_bytes, reset_access_time,
+};
 use crate::repair::{Peer, catch_up, repair_ledger, scan_directory};
 use crate::support::*;
 
-const STORED_BLOCK_COUNT: u64 = 30;
-const STATEMENT_OFFSET: usize = 2 * SLOT_BYTES;
-const CHECKSUM_BYTES: usize = 4;
+pub const STORED_BLOCK_COUNT: u64 = 30;
+pub const STATEMENT_OFFSET: usize = 2 * SLOT_BYTES;
+pub const CHECKSUM_BYTES: usize = 4;
+pub const TAIL_COPY_KEY_DOMAIN: &str = "kiravale/tail-copy/v2";
 const MAX_START_COUNT: usize = 4;
 const OUTSIDE_CONTENT: &[u8] = b"the content of a file outside the ledger directory";
 
@@ -38,6 +41,8 @@ pub struct FieldEdit {
 pub enum SecondEdit {
     None,
     RemoveManifest,
+    /// The files that formats 1 to 3 have instead of the manifest.
+    RemoveEarlierFiles,
     EmptyCertificates,
     AddDistantSegment,
 }
@@ -111,21 +116,30 @@ impl FieldCursor<'_> {
         // The segment length, and the tag of the head.
         [8, 1].into_iter().for_each(|length| _ = self.edit_integer(length));
         self.edit_certificate(head_bytes);
+        self.edit_tails(None);
+        assert_eq!(self.offset + MAC_BYTES + CHECKSUM_BYTES, self.content.len());
+    }
+
+    /// With `head_bytes`, a tail of `certificates` starts with a record, whose fields are edited too.
+    fn edit_tails(&mut self, head_bytes: Option<usize>) {
         for _ in 0..self.edit_integer(4) {
+            let is_certificate = self.content[self.offset..].starts_with(&encode(&"certificates"));
             let paths = ["../outside", "index/../../outside", "format", "certificates"];
             let edits = self
                 .build_edits(4 + self.peek_integer(4) as usize, paths.map(|it| encode(&it)).into());
             self.edits.extend(edits);
             self.edit_integer(8);
-            let byte_count = self.edit_integer(4) as usize;
-            self.edit_bytes(self.offset + byte_count, 2048);
+            let end = self.edit_integer(4) as usize + self.offset;
+            if let Some(head_bytes) = head_bytes.filter(|_| is_certificate) {
+                self.edit_certificate(head_bytes);
+            }
+            self.edit_bytes(end, 2048);
         }
-        assert_eq!(self.offset + MAC_BYTES + CHECKSUM_BYTES, self.content.len());
     }
 
     fn edit_certificates(&mut self, head_bytes: usize) {
         let (record_bytes, length) = (find_record_bytes(self.content).unwrap(), self.content.len());
-        for offset in [0, length.saturating_sub(2 * record_bytes), length - record_bytes] {
+        for offset in (0..length).step_by(record_bytes) {
             self.offset = offset;
             self.edit_certificate(head_bytes);
             for stream_offset in [1, 5000, 1_u64 << 40] {
@@ -164,6 +178,7 @@ impl FieldEdit {
                 replace_mac(&mut content, STATEMENT_OFFSET, "kiravale/ledger-manifest/v4");
                 content.extend(crc32fast::hash(&content[STATEMENT_OFFSET..]).to_le_bytes());
             }
+            "tail-copy" => replace_mac(&mut content, 0, TAIL_COPY_KEY_DOMAIN),
             "index/checkpoint" => replace_mac(&mut content, 0, "kiravale/ledger-checkpoint/v4"),
             _ => {
                 if let Some(length) = record_bytes {
@@ -182,6 +197,9 @@ impl SecondEdit {
         match self {
             Self::None => {}
             Self::RemoveManifest => fs::remove_file(directory.join("manifest")).unwrap(),
+            Self::RemoveEarlierFiles => ["head", "durable-length", "tail-copy"]
+                .into_iter()
+                .for_each(|name| _ = fs::remove_file(directory.join(name))),
             Self::EmptyCertificates => fs::write(directory.join("certificates"), "").unwrap(),
             Self::AddDistantSegment => {
                 fs::write(get_segment_path(directory, 1 << 30), "x").unwrap()
@@ -191,21 +209,35 @@ impl SecondEdit {
 }
 
 /// Returns the edits of every file of `directory`, each with its second edits.
-fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<SecondEdit>)> {
+pub fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<SecondEdit>)> {
     let (head_bytes, mut edits) = (encode(&source.ledger.get_head().unwrap()).len(), Vec::new());
+    let version = fs::read(directory.join("format")).unwrap()[7];
     for name in &list_stored_files(directory) {
         let content = &fs::read(directory.join(name)).unwrap();
         let mut cursor =
             FieldCursor { name, content, offset: 0, edits: Vec::new(), offset_edits: Vec::new() };
         match name.to_str().unwrap() {
             "manifest" => cursor.edit_manifest(head_bytes),
-            "certificates" | "retained-certificates" => cursor.edit_certificates(head_bytes),
+            "certificates" | "retained-certificates" | "head" => {
+                cursor.edit_certificates(head_bytes)
+            }
+            "durable-length" => cursor.edit_stream_offset(),
+            "tail-copy" => {
+                cursor.edit_tails((version == 3).then_some(head_bytes));
+                assert_eq!(cursor.offset + MAC_BYTES, content.len());
+            }
             "format" => {
                 cursor.edit_bytes(7, 7);
                 cursor.edit_integer(1);
                 cursor.edit_bytes(40, 32);
                 // The segment length, the protocol and the key id.
-                [8, 2, 8].into_iter().for_each(|length| _ = cursor.edit_integer(length));
+                let lengths: &[_] = match version {
+                    1 => &[8],
+                    2..=4 => &[8, 8],
+                    _ => &[8, 2, 8],
+                };
+                lengths.iter().for_each(|&length| _ = cursor.edit_integer(length));
+                assert_eq!(cursor.offset + CHECKSUM_BYTES, content.len());
             }
             "index/checkpoint" => cursor.edit_bytes(content.len() - MAC_BYTES, 8),
             // `edited_records.rs` edits the other records.
@@ -213,10 +245,10 @@ fn list_edits(directory: &Path, source: &TestLedger) -> Vec<(FieldEdit, Vec<Seco
             _ => cursor.edit_bytes(content.len().min(32), 8),
         }
         edits.extend(cursor.edits.into_iter().map(|edit| (edit, vec![SecondEdit::None])));
-        let hiding_edit = if name == "manifest" {
-            SecondEdit::EmptyCertificates
-        } else {
-            SecondEdit::RemoveManifest
+        let hiding_edit = match name.to_str().unwrap() {
+            "manifest" | "head" | "durable-length" | "tail-copy" => SecondEdit::EmptyCertificates,
+            _ if version < 4 => SecondEdit::RemoveEarlierFiles,
+            _ => SecondEdit::RemoveManifest,
         };
         let second_edits = [vec![hiding_edit], vec![hiding_edit, SecondEdit::AddDistantSegment]];
         edits.extend(iproduct!(cursor.offset_edits, second_edits));
@@ -243,7 +275,9 @@ pub fn check_edits(
         fs::write(&outside_path, &outside_content).unwrap();
         edit.edit_file(&directory);
         second_edits.iter().for_each(|it| it.edit_directory(&directory));
+        reset_access_time(&outside_path);
         check(&directory);
+        assert!(!has_access_time(&outside_path), "{outside_path:?} was read");
         assert!(fs::read(outside_path).unwrap() == outside_content);
         assert_eq!(fs::read_dir(root.path()).unwrap().count(), 2);
     };
@@ -272,7 +306,7 @@ pub fn build_copy_options() -> LedgerOptions {
 }
 
 /// Returns a ledger with a checkpoint, and with several certificates after that.
-fn create_ledger(options: &LedgerOptions, is_closed: bool) -> TempDir {
+pub fn create_ledger(options: &LedgerOptions, is_closed: bool) -> TempDir {
     let (directory, _) =
         TestLedger::with_options(STORED_BLOCK_COUNT / 2, options.clone()).close_ledger();
     let mut ledger = open_ledger(directory.path(), build_idle_options(options.clone()));
@@ -286,7 +320,7 @@ fn create_ledger(options: &LedgerOptions, is_closed: bool) -> TempDir {
     copy_directory(directory.path())
 }
 
-fn create_source() -> TestLedger {
+pub fn create_source() -> TestLedger {
     let source =
         TestLedger::with_options(STORED_BLOCK_COUNT + 2, build_idle_options(build_options()));
     source.ledger.get_syncer().confirm_height(Height(0));

@@ -57,7 +57,8 @@ fn create_ledger(options: LedgerOptions, is_closed: bool) -> TempDir {
     copy_directory(directory.path())
 }
 
-/// Returns edits that together change each byte of the files in the subdirectories, except padding.
+/// Returns edits that together change each byte of the files in the subdirectories. One edit covers
+/// the rest of a run page's padding.
 fn list_edits(directory: &Path) -> Vec<(FieldEdit, Vec<SecondEdit>)> {
     let (names, mut edits) = (list_stored_files(directory), Vec::new());
     for suffix in [".segment", ".keys", ".streams", ".filter", "blocks", "entries", "tree-00"] {
@@ -72,10 +73,21 @@ fn list_edits(directory: &Path) -> Vec<(FieldEdit, Vec<SecondEdit>)> {
         let is_table = name.ends_with("blocks") || name.ends_with("entries");
         let step = if is_table { 4 } else { 8 };
         let is_run = name.starts_with("index") && name.extension().is_some();
+        let mut padding_edits = Vec::<FieldEdit>::new();
         for (index, bytes) in content.chunks(step).enumerate() {
             let offsets = index * step..index * step + bytes.len();
             let context = &content[offsets.start.saturating_sub(64)..offsets.end];
             if is_run && context.len() > 64 && context.iter().all(|&byte| byte == 0) {
+                match padding_edits.last_mut() {
+                    Some(edit) if edit.offsets.end == offsets.start => {
+                        edit.offsets.end = offsets.end;
+                        edit.bytes.resize(edit.offsets.len(), u8::MAX);
+                    }
+                    _ => {
+                        let bytes = vec![u8::MAX; bytes.len()];
+                        padding_edits.push(FieldEdit { name: name.clone(), offsets, bytes });
+                    }
+                }
                 continue;
             }
             let near_bytes = is_table.then(|| [&[bytes[0] ^ 1], &bytes[1..]].concat());
@@ -83,6 +95,7 @@ fn list_edits(directory: &Path) -> Vec<(FieldEdit, Vec<SecondEdit>)> {
                 (FieldEdit { name: name.clone(), offsets: offsets.clone(), bytes }, Vec::new())
             }));
         }
+        edits.extend(padding_edits.into_iter().map(|edit| (edit, Vec::new())));
     }
     edits
 }

@@ -4,6 +4,7 @@
 use std::fs::{self, File, FileTimes};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use memmap2::MmapMut;
 use rand::{Rng, RngExt};
@@ -117,6 +118,15 @@ pub fn replace_by_rename(path: &Path, bytes: &[u8]) {
     fs::write(&temporary_path, bytes).unwrap();
     File::open(&temporary_path).unwrap().set_times(read_times(path)).unwrap();
     fs::rename(temporary_path, path).unwrap();
+}
+
+/// Makes [`has_access_time`] show the next read by any process, unless the volume is mounted with `noatime`.
+pub fn reset_access_time(path: &Path) {
+    File::open(path).unwrap().set_times(FileTimes::new().set_accessed(UNIX_EPOCH)).unwrap();
+}
+
+pub fn has_access_time(path: &Path) -> bool {
+    path.metadata().unwrap().accessed().unwrap() != UNIX_EPOCH
 }
 
 /// Returns the paths of the files below `directory`, relative to it and sorted.

@@ -5,6 +5,7 @@ mod catch_up;
 mod certificate_gaps;
 mod certificate_records;
 mod damage_findings;
+mod edited_earlier_formats;
 mod edited_fields;
 mod edited_files;
 mod edited_records;
