@@ -201,6 +201,21 @@ def test_release_0_4_0_activates_this_one_and_then_the_next(cluster: Cluster) ->
     check_released_command(cluster, "protocol-6")
 
 
+def test_a_restore_of_protocol_5_activates_the_staged_binary(cluster: Cluster) -> None:
+    cluster.select_next_executable(EXECUTABLE)
+    cluster.stage_binary(MEMBERS, EXECUTABLE)
+    cluster.wait_for_staged_count(len(MEMBERS))
+    cluster.stop_validator(ABSENT_MEMBER)
+    cluster.approve_protocol()
+    cluster.wait_for_upgrade(MEMBERS[:-1])
+    cluster.submit_record("LC-2", "x")
+    cluster.run_command("kiravale", "backup", cluster.get_directory_option(0), "--output=backup")
+    option = cluster.get_directory_option(ABSENT_MEMBER)
+    cluster.run_command(str(EXECUTABLE), "restore", "--backup=backup", option)
+    cluster.start_validators([ABSENT_MEMBER])
+    cluster.wait_for_upgrade([ABSENT_MEMBER])
+
+
 @pytest.mark.skipif(not RELEASED_PYTHON, reason="KIRAVALE_RELEASED_PYTHON is not set")
 def test_released_sdk_works_before_and_after_the_activation(cluster: Cluster) -> None:
     check_released_sdk(cluster, "protocol-4")

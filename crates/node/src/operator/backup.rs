@@ -22,6 +22,7 @@ use kiravale_types::text_file::parse_text_file;
 use kiravale_types::{Committee, Digest, Genesis, Header, PublicKey, Role, SecretKey};
 
 use super::stored_ledger::{BACKUP_VERSION_FILE, FINISHED_FILE, INCOMPLETE_FILE, StoredLedger};
+use super::upgrade::activate_staged_binary;
 use crate::storage::data_directory::{
     OwnKeys, check_layout_version, check_owner, create_data_directory, write_layout_version,
 };
@@ -355,6 +356,7 @@ pub fn restore_backup(
             ledger.close_copy(true)?;
             Ok((report, role))
         })?;
+    activate_staged_binary(data_path)?;
     // That of another member, or from before the last rotation, does not authenticate this key.
     let (succession, public_key) = (load_key_succession(backup_path), own_key.get_public_key());
     if succession.ends_with_key(public_key)

@@ -10,7 +10,7 @@ use kiravale_types::governance::PROTOCOL_VERSION;
 use crate::DataDirectory;
 use crate::storage::data_directory::check_owner;
 use crate::storage::next_binary::{
-    NextBinary, STAGED_LINK, activate_own_binary, store_staged_link,
+    NextBinary, STAGED_LINK, activate_own_binary, activate_staged_link, store_staged_link,
 };
 
 /// Lets the binary at `path` prepare `data_directory`, and makes it the staged binary.
@@ -56,6 +56,19 @@ pub fn prepare_upgrade(data_directory: &Path) -> Result<()> {
     let ledger_path = data_directory.join(DataDirectory::LEDGER_DIRECTORY);
     if read_protocol(&ledger_path)? == PROTOCOL_VERSION {
         activate_own_binary(data_directory).context("cannot record the activated binary")?;
+    }
+    Ok(())
+}
+
+/// Activates the staged binary if the ledger has blocks of its protocol, as after a restore. The installed
+/// binary cannot open that ledger, and so would never reach the seal.
+pub(super) fn activate_staged_binary(data_directory: &Path) -> Result<()> {
+    let protocol = read_protocol(&data_directory.join(DataDirectory::LEDGER_DIRECTORY))?;
+    // A start does not follow an unusable link either.
+    let binary = NextBinary::probe_link(data_directory, STAGED_LINK).ok().flatten();
+    if binary.is_some_and(|binary| binary.protocol == protocol) {
+        activate_staged_link(data_directory, protocol)
+            .context("cannot activate the staged binary; stage it again")?;
     }
     Ok(())
 }
