@@ -104,6 +104,9 @@ pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
         Some(ConfigSource::Defaults) => print_line(format_args!(
             "The backup has no configuration for this key, so {config_path} has the default settings."
         ))?,
+        Some(ConfigSource::InvalidBackupConfig) => print_line(format_args!(
+            "The backup's config.toml is invalid, so {config_path} has the default settings. Copy its valid settings before the start."
+        ))?,
         Some(ConfigSource::ReplicaDefaults) => print_line(format_args!(
             "The key is an auditor's, so this is a replica. It listens on loopback until you set api_listen_address in {config_path}."
         ))?,

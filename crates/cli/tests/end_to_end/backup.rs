@@ -230,6 +230,21 @@ fn restore_takes_only_the_configuration_of_its_own_member() {
 }
 
 #[test]
+fn restore_replaces_an_invalid_configuration_by_the_defaults() {
+    let workspace = create_stopped_cluster();
+    workspace.write_file("cluster/validator-3/config.toml", "uplink_mbit = 123\n");
+    workspace.run_command(&format!("{BACKUP} backup"));
+    let output = workspace.run_command(
+        "restore --backup backup --data-directory new --key cluster/validator-3/validator.key",
+    );
+    assert_contains(&output, "config.toml is invalid");
+    assert_eq!(
+        workspace.read_file("new/config.toml"),
+        kiravale_node::NodeConfig::default().to_toml()
+    );
+}
+
+#[test]
 fn restore_with_an_auditors_key_creates_a_replica() {
     let workspace = create_stopped_cluster();
     for source in ["backup", "anonymous"] {

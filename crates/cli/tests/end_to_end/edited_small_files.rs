@@ -252,17 +252,16 @@ async fn each_edited_setting_is_used_or_refused_with_its_line() -> Result<()> {
         other_settings.remove(&name);
         for (value, is_valid) in values {
             let edit = Edit::Content(format!("{name} = {value}\n{other_settings}").into());
-            for (path, command) in [("data/config.toml", START), ("backup/config.toml", RESTORE)] {
-                let refusals = check_edit(workspace, Path::new(path), &edit, &[command])?;
-                // A validator's key is no auditor's.
-                let is_wrong_role =
-                    (name.as_str(), value, command) == ("is_replica", "true", START);
-                assert_eq!(refusals.is_empty(), is_valid && !is_wrong_role, "{refusals:?}");
-                for output in refusals {
-                    assert_contains(&output, if is_wrong_role { "replica" } else { "config.toml" });
-                    assert!(is_wrong_role || output.contains("line 1"), "{output}");
-                }
-            }
+            let refusals =
+                check_edit(workspace, Path::new("backup/config.toml"), &edit, &[RESTORE])?;
+            assert!(refusals.is_empty(), "{refusals:?}");
+            let refusals = check_edit(workspace, Path::new("data/config.toml"), &edit, &[START])?;
+            let expected_error = match (name.as_str(), value) {
+                ("is_replica", "true") => Some("is_replica is set"),
+                _ => (!is_valid).then_some("config.toml\": TOML parse error at line 1"),
+            };
+            assert_eq!(refusals.is_empty(), expected_error.is_none(), "{refusals:?}");
+            expected_error.inspect(|expected| assert_contains(&refusals[0], expected));
         }
     }
     Ok(())

@@ -83,6 +83,8 @@ pub enum ConfigSource {
     UnknownBackup,
     /// The defaults, because the backup has no configuration or that of another validator.
     Defaults,
+    /// The defaults, because the configuration of the backup does not parse.
+    InvalidBackupConfig,
     /// As [`Self::Defaults`], for an auditor's key: a replica that listens on loopback.
     ReplicaDefaults,
 }
@@ -442,7 +444,12 @@ fn select_config(
         (true, None) => ConfigSource::UnknownBackup,
         _ => return Ok(defaults),
     };
-    let config = parse_regular_file(&config_path, NodeConfig::from_toml)?;
+    // A running validator has not read its later edits, so a backup may hold an invalid file.
+    let parse_config = |text: &str| anyhow::Ok(NodeConfig::from_toml(text).ok());
+    let Some(config) = parse_regular_file(&config_path, parse_config)? else {
+        let source = if is_auditor { defaults.1 } else { ConfigSource::InvalidBackupConfig };
+        return Ok((defaults.0, source));
+    };
     let has_other_role = if config.is_replica { find_member(key).is_some() } else { is_auditor };
     Ok(if has_other_role { defaults } else { (config, source) })
 }
