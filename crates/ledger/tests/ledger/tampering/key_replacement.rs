@@ -6,8 +6,8 @@ use std::path::Path;
 use kiravale_ledger::{
     FileFault, FileOperation, Ledger, LedgerOptions, MAC_BYTES, StorageKey, is_ledger_of_key,
 };
-use kiravale_types::SecretKey;
 use kiravale_types::stream::StreamState;
+use kiravale_types::{PublicKey, SecretKey};
 use memchr::memmem;
 
 use crate::damage_findings::CERTIFICATE_RECORD_BYTES;
@@ -97,25 +97,31 @@ fn request_index_that_the_retired_key_has_forged_is_rebuilt() {
 #[test]
 fn registry_that_the_retired_key_has_forged_is_rebuilt() {
     let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
-    let (path, forged_key) =
-        (directory.path().join("index/checkpoint"), SecretKey::generate().get_public_key());
-    let mut bytes = fs::read(&path).unwrap();
-    bytes.truncate(bytes.len() - MAC_BYTES);
-    while let Some(offset) = memmem::find(&bytes, &CONSORTIUM.governance_keys[3].get_public_key().0)
-    {
-        bytes[offset..][..forged_key.0.len()].copy_from_slice(&forged_key.0);
-    }
-    build_options()
-        .key
-        .derive_key("kiravale/ledger-checkpoint/v4", &())
-        .append_mac(&mut bytes, 0, 0);
-    fs::write(path, bytes).unwrap();
+    let forged_key = forge_registry(directory.path());
     let (ledger, finding_count) = replace_key_and_reopen(directory.path());
     assert!(
         ledger.get_chain_state().get_role(&forged_key).is_none(),
         "the forged key is registered"
     );
     assert_eq!(finding_count, 1);
+}
+
+/// An editor can put these files back at any later time, so a start must not resume the replacement.
+#[test]
+fn start_after_an_interrupted_replacement_trusts_no_checkpoint_of_the_retired_key() {
+    let (directory, _) = TestLedger::new(60).reopen_ledger().close_ledger();
+    let (path, key) = (directory.path(), StorageKey::generate());
+    let ledger = open_ledger(path, build_options());
+    let (operation, call_indexes) = (FileOperation::Write, 0..u64::MAX);
+    let fault = FileFault { path: path.join("index"), operation, call_indexes }.inject_fault();
+    _ = ledger.get_syncer().replace_key(&key);
+    drop((ledger, fault));
+    let forged_key = forge_registry(path);
+    let ledger = open_ledger(path, LedgerOptions { key, ..build_options() });
+    assert!(
+        ledger.get_chain_state().get_role(&forged_key).is_none(),
+        "the forged key is registered"
+    );
 }
 
 #[test]
@@ -156,6 +162,24 @@ fn replacement_waits_for_the_repair_of_damaged_blocks() {
     let (directory, blocks) = test.close_ledger();
     assert!(is_ledger_of_key(directory.path(), &key).unwrap());
     assert_contents(&open_intact_ledger(directory.path(), &key), &blocks);
+}
+
+/// Replaces a governance key in the checkpoint, recomputes its MAC, and returns the new key.
+fn forge_registry(directory: &Path) -> PublicKey {
+    let (path, forged_key) =
+        (directory.join("index/checkpoint"), SecretKey::generate().get_public_key());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes.truncate(bytes.len() - MAC_BYTES);
+    while let Some(offset) = memmem::find(&bytes, &CONSORTIUM.governance_keys[3].get_public_key().0)
+    {
+        bytes[offset..][..forged_key.0.len()].copy_from_slice(&forged_key.0);
+    }
+    build_options()
+        .key
+        .derive_key("kiravale/ledger-checkpoint/v4", &())
+        .append_mac(&mut bytes, 0, 0);
+    fs::write(path, bytes).unwrap();
+    forged_key
 }
 
 fn edit_stream_records(page: &mut [u8], edit: fn(&mut [u8])) {
