@@ -4,8 +4,9 @@
 //! certificates and the data behind every block that can have committed. A validator that adopts
 //! them, and votes only above them, cannot contradict a commit.
 //!
-//! That holds within one validator set. If a seal has committed, a donor has built it. The set that it
-//! names has then committed nothing only if f + 1 of its own members are donors that never entered it.
+//! That holds within one validator set. If a seal has committed, a donor has built it and holds a certificate
+//! of it. The set that it names has then committed nothing only if f + 1 of its own members are donors
+//! that never entered it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -40,7 +41,7 @@ pub enum ReconstructionError {
     )]
     TooFewDonors { found: usize, expected: usize },
     #[error(
-        "the donor logs hold a seal, so validator set {set_number} may have certified records; {found} of its keys belong to donors, expected at least {expected}"
+        "the donor logs hold a notarized seal, so validator set {set_number} may have certified records; {found} of its keys belong to donors, expected at least {expected}"
     )]
     TooFewDonorsInNextSet { set_number: u64, found: usize, expected: usize },
 }
@@ -94,7 +95,7 @@ pub fn reconstruct_log(
     if found < expected {
         return Err(ReconstructionError::TooFewDonors { found, expected });
     }
-    merged.records.iter().try_for_each(|it| check_next_set(committee, merged.donors, it))?;
+    merged.records.iter().try_for_each(|it| check_next_set(committee, &merged, it))?;
 
     let MergedLog { records, certificates, skip_certificates, accepted, .. } = merged;
     let mut records: Vec<_> =
@@ -130,10 +131,11 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
     }
 }
 
-/// Fails if `record` is a seal, and a quorum of the set that it names can have voted without `donors`.
+/// Fails if `record` is a seal that can have committed, and a quorum of the set that it names can have
+/// voted without the donors.
 fn check_next_set(
     committee: &Committee,
-    donors: ValidatorSet,
+    MergedLog { donors, certificates, .. }: &MergedLog,
     record: &Record,
 ) -> Result<(), ReconstructionError> {
     let Record::State(StateRecord::Block(block)) = record else { return Ok(()) };
@@ -143,6 +145,12 @@ fn check_next_set(
     let Some(change) = change.filter(|it| it.number > committee.get_number()) else {
         return Ok(());
     };
+    // A donor logs the notarization before its finalize vote. Its log keeps the highest one or the
+    // finalization (B2), and after a committed seal those name that seal (B8).
+    let hash = block.header.compute_hash();
+    if !certificates.keys().any(|vote| vote.digest == hash) {
+        return Ok(());
+    }
     // A member's new key may have voted on another machine, so its name does not suffice.
     let keys = donors.iter().filter_map(|donor| committee.get_public_key(donor));
     let is_in_next_set = |key| change.validators.iter().any(|it| it.keys.public_key == key);

@@ -1,11 +1,12 @@
 //! D6 after a change of the validator set: every choice of donors is refused, or keeps every block
 //! that was certifiable.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use kiravale_consensus::{LogIdentity, Message, ReconstructionError, Record, StateRecord};
-use kiravale_simulator::{Disk, NodeId};
+use kiravale_simulator::{Disk, NodeId, Settings};
 use kiravale_types::governance::GovernanceAction;
 use kiravale_types::{ValidatorIndex, VoteKind};
 
@@ -36,7 +37,7 @@ fn change_set_and_stop(script: &mut Script, change: Change, sees_commit: bool) -
         Change::Rotation => script.prepare_rotation(LEAVING),
     };
     if !sees_commit {
-        let is_sealing = std::cell::Cell::new(false);
+        let is_sealing = Cell::new(false);
         script.drop_packets(move |packet| {
             if let Some(Message::BftProposal(proposal)) = packet.get_message()
                 && proposal.block.as_ref().is_some_and(|it| it.inputs.system_entry.is_some())
@@ -192,36 +193,73 @@ fn log_of_a_retired_key_is_no_donor_unless_it_has_entered_the_set() {
     run_with_seed(4, 0, |settings| settings.parameters.pin_bft_mode = true, check_donors);
 }
 
-/// K992. No validator has voted to finalize the seal, so the next set has never begun.
+/// Stops every node `delay_ms` after the seal of a rotation is first proposed.
+fn stop_after_seal_proposal(
+    script: &mut Script,
+    delay_ms: u64,
+    drops_notarize_votes: bool,
+) -> Outcome {
+    let is_sealing = Rc::new(Cell::new(false));
+    let has_proposal = is_sealing.clone();
+    script.drop_packets(move |packet| {
+        if let Some(Message::BftProposal(proposal)) = packet.get_message()
+            && proposal.block.as_ref().is_some_and(|it| it.inputs.system_entry.is_some())
+        {
+            is_sealing.set(true);
+            return false;
+        }
+        drops_notarize_votes && is_sealing.get() && has_kind(packet, VoteKind::Notarize)
+    });
+    let action = script.prepare_rotation(LEAVING);
+    pass_action(script, action, &[2])?;
+    script.wait_until("a seal is proposed", |_| has_proposal.get())?;
+    script.run_for_ms(delay_ms)?;
+    script.list_nodes().into_iter().for_each(|node| script.cut_power(node));
+    script.run_for(Duration::from_secs(1))
+}
+
+/// No validator has voted to finalize the seal, so the next set has never begun.
 #[test]
-#[should_panic(expected = "the donors are refused")]
 fn donor_whose_rotation_has_not_committed_counts() {
     let check_donors = |script: &mut Script| {
-        let is_sealing = std::rc::Rc::new(std::cell::Cell::new(false));
-        let has_proposal = is_sealing.clone();
-        script.drop_packets(move |packet| {
-            if let Some(Message::BftProposal(proposal)) = packet.get_message()
-                && proposal.block.as_ref().is_some_and(|it| it.inputs.system_entry.is_some())
-            {
-                is_sealing.set(true);
-                return false;
-            }
-            is_sealing.get() && has_kind(packet, VoteKind::Notarize)
-        });
-        let action = script.prepare_rotation(LEAVING);
-        pass_action(script, action, &[2])?;
-        script.wait_until("a seal is proposed", |_| has_proposal.get())?;
-        script.run_for_ms(100)?;
-        script.list_nodes().into_iter().for_each(|node| script.cut_power(node));
-        script.run_for(Duration::from_secs(1))?;
+        stop_after_seal_proposal(script, 100, true)?;
         assert_eq!(script.get_newest_set().get_number(), 0);
-        match script.derive_log(3, &[ABSENT, LEAVING]).unwrap() {
-            Err(ReconstructionError::TooFewDonorsInNextSet { .. }) => {
-                panic!("the donors are refused")
-            }
-            result => assert!(result.is_ok()),
-        }
-        Ok(())
+        assert_eq!(script.derive_log(3, &[ABSENT, LEAVING]).unwrap().err(), None);
+        reconstruct_and_resume(script, &[ABSENT, LEAVING])
     };
     run_with_seed(4, 0, |settings| settings.parameters.pin_bft_mode = true, check_donors);
+}
+
+/// The donors count until they hold the notarization of the seal. Each accepted choice keeps every block.
+fn sweep_stop_times(rotation_record_count: usize) {
+    let results = RefCell::new(Vec::new());
+    for delay_ms in (0..20).chain([50, 100, 200, 2000]) {
+        let check_donors = |script: &mut Script| {
+            stop_after_seal_proposal(script, delay_ms, false)?;
+            let error = script.derive_log(3, &[ABSENT, LEAVING]).unwrap().err();
+            println!("delay_ms={delay_ms}: {error:?}");
+            let is_accepted = error.is_none();
+            results.borrow_mut().push(is_accepted);
+            if is_accepted { reconstruct_and_resume(script, &[ABSENT, LEAVING]) } else { Ok(()) }
+        };
+        let edit_settings = |settings: &mut Settings| {
+            settings.parameters.pin_bft_mode = true;
+            settings.rotation_record_count = rotation_record_count;
+        };
+        run_with_seed(4, 0, edit_settings, check_donors);
+    }
+    let mut results = results.into_inner();
+    results.dedup();
+    // Later results depend on whether the donor has synced its entry into the next set.
+    assert!(results.starts_with(&[true, false]), "{results:?}");
+}
+
+#[test]
+fn rotating_donor_is_safe_at_each_time_after_the_proposal_of_its_seal() {
+    sweep_stop_times(usize::MAX);
+}
+
+#[test]
+fn rotation_of_a_donor_log_keeps_the_certificate_of_a_seal() {
+    sweep_stop_times(1);
 }
