@@ -32,6 +32,10 @@ last copy, so a fix must load them on demand. `start_without_a_ledger_does_not_l
 The checks of such a start for an earlier run and for the key no longer load any batch. Three ways to spare the replay were rejected by reading: mapping the file counts in the resident size and
 lets an editor change verified bytes; waiting for the peers' ledgers deadlocks if all have lost theirs; and building the blocks before the core starts needs a log that was never pruned.
 
+**A failed attempt.** For an empty ledger, the replay filter kept only the first 64 batches of each lane, and left the others to the peers. After a power loss of all four validators before a sync of their ledgers,
+all stayed at height 66 of 1,200 and never voted again: the logs held the only copies of those certified blocks. `replay_of_more_certificates_than_the_limit_restores_every_block` and
+`replay_keeps_the_own_proposals_beyond_the_depth_limit` failed. A start cannot tell that case from the loss of one ledger, so a fix needs a new action of the core that reads a batch from the log.
+
 **With 31 validators** the largest RSS of `slow_validator.toml` [halved](../cost-of-the-fixes.md), but two of three runs still exceed 1 GB. We first suspected
 the slow validator's catch-up, which may take 2 GB. `flapping_peak.toml` was not rerun.
 Two runs with a sampling allocator did not reproduce it, on a machine too busy to carry the load. With 31 and with 10 validators the largest heaps

@@ -16,3 +16,15 @@ repeats 5 s after a submission that timed out. By reading, that explains the one
 **Cost.** The entry into a set waits for an opening that has begun.
 
 **Test.** `late_check_of_a_candidate_leaves_the_open_vote_log_intact` ends a check between a write and its fsync.
+
+**The case's setup error.** On starved processors, its wait of 90 s for optimistic mode has timed out twice. No logs of those runs remain. Three model-made runs of a release build passed all four attempts,
+and show where that time goes. Each validator reads its ledger of 0.9 GB twice, because the candidate's removal changes the set during the first read. Optimistic mode returned within 3 s of the second read each time, and
+commits continued meanwhile. The reads have a third of the normal scheduling weight.
+
+| Processors of all validators | One read | From the abort to optimistic mode |
+|---|---|---|
+| Four, shared with a compiler | 6 to 18 s | 16 to 32 s |
+| One, shared | 9 to 15 s | 25 to 27 s |
+| One, shared with further tests | 22 to 43 s | 55 to 74 s |
+
+So the likely cause is the duration of those reads, and no stall. The timeout itself was not reproduced.
