@@ -83,7 +83,7 @@ three times the load they took half of it, which kept the validator behind. They
 | The peers' heights are reached, which we chose | Returned in five of five runs |
 
 The 30 s limit exists because only fetches return a validator to the live path while an owner withholds its batches.
-[L11](bug-l11-returning-validators-stay-behind.md) later replaced that limit and its deterministic test. `test_optimistic_mode_returns_on_a_link_with_three_times_the_load`
+[L11](bug-l11-returning-validators-stay-behind.md) later removed that pause, so `no_batch_is_fetched_before_or_between_the_downloads_of_a_start` is now expected to fail. `test_optimistic_mode_returns_on_a_link_with_three_times_the_load`
 is no longer an expected failure, and fails without the fix. With 2% loss, 50 Mbit/s and a load of 15, optimistic mode returned after 82 s in one run.
 An idle gap of 18 MB now takes 19.0 to 20.8 MB, against 25.7 and 28.7.
 

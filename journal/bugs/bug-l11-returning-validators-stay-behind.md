@@ -69,3 +69,6 @@ Commit gaps stayed under 3.1 s. A validator that fails needs a download and fetc
 Ten subscriptions at once also overload the voters, which must then send 30 copies instead of 20, and goodput falls to about half for a few seconds.
 
 **Cost.** For 10 s after a download on congested links, a lost last batch of a lane delays this validator by up to 1 s more. The ledger commits without it meanwhile. Throughput at peak load was not measured again.
+
+If its round trips show no queue, a validator now fetches late batches between the downloads of a start, which can duplicate the next download. In `no_batch_is_fetched_before_or_between_the_downloads_of_a_start`
+the first fetch follows the start by 2 s instead of 30, so that test is an expected failure. Its replacement covers only a link with a queue, and 11 s. A pause of all fetches is among the failed attempts above.

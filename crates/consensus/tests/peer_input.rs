@@ -452,6 +452,43 @@ fn certify_by_peers(core: &Core, header: Header) -> Arc<CertifiedHead> {
     head.into()
 }
 
+/// D5: the ledger grows during each download. The validator starts to vote after the first one.
+/// K9: its link shows no queue, so it takes the late batches for lost, and fetches them between the downloads.
+#[test]
+#[should_panic(expected = "first_fetch_s is")]
+fn no_batch_is_fetched_before_or_between_the_downloads_of_a_start() {
+    let mut core = Core::start(TestConsortium::new(4, 0), None, Vec::new());
+    let (mut parent, mut fetch_times) = (core.genesis.header, Vec::new());
+    for tip in sign_chain(&core.consortium, 1, 40) {
+        let block = build_block(parent, &tip);
+        parent = block.header;
+        let answer = Message::RecoveryAnswer {
+            nonce: NONCE,
+            head: None,
+            votes: Vec::new(),
+            log_identity: None,
+            barrier_vote: None,
+        };
+        for step in 0..10 {
+            let event = match step {
+                0 => Some(build_head_event(&core, parent)),
+                1 => Some(Event::Message(OWNER, Message::Block(block.clone()))),
+                2 | 3 => Some(Event::Message(ValidatorIndex(step), answer.clone())),
+                9 => Some(build_import(&core, parent)),
+                _ => None,
+            };
+            let actions = core.run_step(build_heartbeats_at(parent.height.0 + 1).chain(event));
+            let is_batch_fetch = |action: &Action| {
+                matches!(action, Action::Send(_, Message::Fetch(items))
+                    if items.iter().any(|item| matches!(item, FetchItem::Chain(..))))
+            };
+            fetch_times.extend(actions.iter().any(is_batch_fetch).then_some(core.now.monotonic));
+        }
+    }
+    let first_fetch_s = fetch_times.first().expect("the fetches never resume").as_secs();
+    assert!((30..33).contains(&first_fetch_s), "first_fetch_s is {first_fetch_s}");
+}
+
 /// Like [`build_heartbeats_at`], on a downlink that has had a queue of 150 ms since the third step.
 fn build_queued_heartbeats(core: &Core, height: u64) -> Vec<Event> {
     let next_step_us = core.now.monotonic.as_micros() as u64 + 100_000;
@@ -488,7 +525,8 @@ fn start_with_download() -> (Core, Header) {
             20 => Some(build_import(&core, header)),
             _ => None,
         };
-        core.run_step(build_queued_heartbeats(&core, 1).into_iter().chain(event));
+        let actions = core.run_step(build_queued_heartbeats(&core, 1).into_iter().chain(event));
+        assert!(!actions.iter().any(is_chain_fetch), "step {step} fetches a batch");
     }
     (core, header)
 }
