@@ -85,6 +85,9 @@ draws and 4.95 s, so a longer round trip would put those over the limit too.
 |---|---|
 | Signed tips in proposals | They address omissions, which the rule above removes without a message |
 | Relays or acknowledgements before the vote | Any threshold has a boundary, on which one honest and f faulty reports split the voters again |
+| No wait for the remaining votes if a lower output than the leading one has a vote | It would shorten `late_proposals`. But colluders can instead give their proposal to all voters but one, which looks like an honest winner's draw with slow voters |
+| The next draw passes over those that did not vote | One colluder abstains, and the next winner votes |
+| After a split, all propose the lowest head of that draw again | A handover is signed by its proposer, and B1 lets no other propose it. So after an abort this needs a new block rule |
 | Signature chains, as in Dolev and Strong | Certain, but f + 1 rounds of 0.39 s are 4.3 s for 31 validators, after the 1.6 s until the abort |
 | A threshold coin that is revealed after the proposals | The best candidate. Colluders would no longer know their winner, so each attempt would expose several of them: with f spread over r draws, all are lost with a probability near (f / rn)^r. That needs a key generation for every validator set, and a rule that excludes late proposers on which voters agree |
 

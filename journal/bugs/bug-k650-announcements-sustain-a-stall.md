@@ -67,6 +67,9 @@ At 12 Mbit/s a live validator looked silent for seconds, so that no quorum was l
 | After three draws in a row, each further one adds 0.5 s to the deadline and the step timeouts, up to 1.5 s | Terms stop failing if a needed validator's votes are 1.1 s late, and not at 1.4 s. It preempts the backoff of premature timeouts, so `quorum_that_needs_late_votes_keeps_committing` failed. Reverted, and never run on real processes |
 | The same for the deadline and the wait for a proposal only | Terms keep failing at 1.1 s |
 
+Pauses alone do not explain those gaps. With f of 16 or 31 simulated validators crashed, and 2 to 12 pauses of the others per second, of up to 0.4 to 1.2 s each, the longest gap of six runs was 3.4 s.
+Both real runs had [K1038](bug-k1038-overload-keeps-the-capacity-estimate.md), which lengthens the gaps of an overload, and were not repeated after its fix.
+
 `terms_stop_failing_while_the_votes_of_a_quorum_miss_the_deadline` is the expected failure. Untried: a budget for the proposals that a draw relays, and for the certificates that begin or end a term.
 
 **Cost.** Beyond the budget, a voter that does not lead learns up to a few seconds later that a batch is available. Statements (L4) and fetch requests have no such budget: each statement is sent once, and the

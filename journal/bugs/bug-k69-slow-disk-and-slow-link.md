@@ -50,5 +50,6 @@ On real processes the case's longest gap fell from 14.9 to 8.8 s, in one run eac
 of the slow disk take 32 s ([K968](bug-k968-terms-fail-on-slow-disks.md)).
 
 **What remains.** If only what a validator sends is delayed, it cannot measure that for one round trip. It then gives the handover up, and the others wait for the slow disk: 24 s in the load simulator, against 15 s before.
+That was one seed. In 12 seeds the longest gap has a mean of 21 s, against 25 s without the rules for the abort, and 78 s in release 0.4.0. Two of those four validators are faulty.
 
 **Cost.** With the first fix, the highest latency was unchanged in 11 of 12 seeds of that test with colluders, and lower in one. Faulty validators that lengthen a quorum's round trip beyond 333 ms lengthen the deadline too.

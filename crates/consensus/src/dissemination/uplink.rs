@@ -72,6 +72,7 @@ impl Uplink {
             env.backlog.reported.link_rates,
             env.get_time(),
         );
+        env.grants.capacity.stall_backlog = env.backlog.get_stall_backlog(env.get_time());
         env.grants.update_rates(&env.config, &env.peers, self.own_demand, backlog, env.get_time());
         self.own_lane.send_window.update_limit(env, elapsed);
         self.own_lane.update_rate(env);

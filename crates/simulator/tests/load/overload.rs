@@ -1,7 +1,7 @@
 //! Overload with no faulty validator: goodput holds, and the mode does not change.
 
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
-use kiravale_simulator::load::{LoadReport, LoadSettings, Processor};
+use kiravale_simulator::load::{LoadReport, LoadSettings, Processor, run_workload};
 
 use crate::{read_workload, replace_load, run_to_completion};
 
@@ -46,6 +46,39 @@ fn peak_load_on_too_few_processors_causes_no_switch() {
     let report = run_to_completion(&workload, &settings, None);
     assert_eq!(report.mode_switches, []);
     assert!(report.phases[1].goodput_tx_s < 0.5 * report.phases[1].offered_tx_s);
+}
+
+/// F3: if the capacity estimate stayed, blocks would grow until their builds alone took seconds.
+#[test]
+fn overloaded_processors_pause_commits_for_under_5_s() {
+    let settings = LoadSettings {
+        cores: 6.try_into().unwrap(),
+        shared_machine: true,
+        processor: Processor::Avx2,
+        cost_scale: 24.0,
+        pin_bft_mode: true,
+        ..LoadSettings::default()
+    };
+    [5, 6].into_iter().for_each(|seed| assert_overload_causes_no_stall(1500, &settings, seed));
+}
+
+/// F3: each sync would otherwise write more than the previous one.
+#[test]
+fn overloaded_disks_pause_commits_for_under_5_s() {
+    let settings = LoadSettings { disk_mb_s: 1.try_into().unwrap(), ..LoadSettings::default() };
+    assert_overload_causes_no_stall(3000, &settings, 1);
+}
+
+/// Offers seven validators `rate` requests per second for 15 s, which must be over twice their capacity.
+fn assert_overload_causes_no_stall(rate: u32, settings: &LoadSettings, seed: u64) {
+    let mut workload = replace_load(read_workload("search/seven"), &[(15, rate)]);
+    workload.clients.count = 70;
+    workload.apply_seed(seed).unwrap();
+    let settings = LoadSettings { drain_timeout_s: 8, ..settings.clone() };
+    let report = run_workload(&workload, &settings, None).unwrap();
+    assert!(report.total.goodput_tx_s < 0.5 * report.phases[0].offered_tx_s);
+    let gap_s = report.total.max_commit_gap_s;
+    assert!(gap_s <= COMMIT_RESUME_TIMEOUT.as_secs_f64(), "gap_s is {gap_s} in seed {seed}");
 }
 
 #[test]

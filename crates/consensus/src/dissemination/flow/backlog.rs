@@ -151,8 +151,18 @@ impl BacklogMeter {
     /// Returns how long the oldest unfinished work has waited.
     pub fn get_backlog(&self, now: Duration) -> Duration {
         (self.verifications.get_age(now) + self.builds.get_age(now))
-            .max(SYNCS_PER_COMMIT * self.syncs.get_age(now).saturating_sub(NORMAL_SYNC_DURATION))
+            .max(self.get_sync_backlog(now))
             .max(self.reported.processor)
+    }
+
+    /// Returns the backlog of the running sync, unless the previous one was slow too. On a saturated disk
+    /// each sync writes what has arrived during the previous one, so slow ones follow each other.
+    pub fn get_stall_backlog(&self, now: Duration) -> Duration {
+        self.get_sync_backlog(now) * u32::from(self.last_sync_duration <= NORMAL_SYNC_DURATION)
+    }
+
+    fn get_sync_backlog(&self, now: Duration) -> Duration {
+        SYNCS_PER_COMMIT * self.syncs.get_age(now).saturating_sub(NORMAL_SYNC_DURATION)
     }
 
     pub fn get_verification_backlog(&self, now: Duration) -> Duration {

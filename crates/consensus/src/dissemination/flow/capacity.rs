@@ -14,6 +14,8 @@ pub(crate) struct Capacity {
     provisioned_rate: f64,
     /// What the link carries.
     pub max_rate: f64,
+    /// The backlog that a stall of the disk explains.
+    pub stall_backlog: Duration,
     estimate: f64,
     /// For how long the backlog has been below half of the target, since it last closed the send windows.
     /// The shorter backlog of a load step thus does not slow the growth.
@@ -28,6 +30,7 @@ impl Capacity {
         Self {
             provisioned_rate,
             max_rate: f64::INFINITY,
+            stall_backlog: Duration::ZERO,
             estimate: provisioned_rate,
             // The clients' backlog is largest after an outage, so a start counts as an idle time.
             calm_duration: MAX_CALM_DURATION,
@@ -44,8 +47,10 @@ impl Capacity {
     /// `backlog` and `used_rate` are the means over the time that has `elapsed`.
     pub fn update_estimate(&mut self, backlog: Duration, used_rate: f64, elapsed: Duration) {
         let target = TARGET_BACKLOG;
+        // The backlog of an overload also grows with the clock, and must lower the estimate.
+        let is_disk_stalled =
+            backlog >= self.last_sample + elapsed / 2 && backlog <= self.stall_backlog;
         // One sample may be a stall, after which the backlog disappears at any rate.
-        let is_growing = backlog >= self.last_sample + elapsed / 2;
         self.backlog = std::mem::replace(&mut self.last_sample, backlog).min(backlog);
         if self.backlog < target / 2 {
             self.calm_duration += elapsed;
@@ -55,9 +60,9 @@ impl Capacity {
         let step = elapsed.div_duration_f64(CAPACITY_AVERAGING_TIME).min(1.0);
         if self.backlog > target {
             self.estimate = self.estimate.min(self.max_rate);
-            // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource. One
-            // that still grows with the clock at the lowest grants is a stall, which shows nothing of the later rate.
-            if !is_growing || self.compute_gain() > MIN_GRANTED_FRACTION {
+            // Send windows bound the backlog, so the mean rate of arrival is the rate of the resource. A
+            // disk stall that continues at the lowest grants shows nothing of the later rate.
+            if !is_disk_stalled || self.compute_gain() > MIN_GRANTED_FRACTION {
                 self.estimate += step * (used_rate.min(self.estimate) - self.estimate);
             }
         } else {
@@ -112,6 +117,20 @@ mod tests {
             capacity.update_estimate(Duration::ZERO, capacity.get_rate() as f64, STEP);
         }
         assert!(capacity.get_rate() > 68_000_000);
+    }
+
+    #[test]
+    fn growing_backlog_lowers_the_estimate_unless_a_stall_explains_it() {
+        let [overloaded_rate, stalled_rate] = [0, 1].map(|stall_factor| {
+            let mut capacity = Capacity::new(34e6);
+            for backlog in (1..=100).map(|count| count * STEP) {
+                capacity.stall_backlog = stall_factor * backlog;
+                capacity.update_estimate(backlog, 1e6, STEP);
+            }
+            capacity.estimate
+        });
+        assert!(overloaded_rate < 2e6, "overloaded_rate is {overloaded_rate}");
+        assert!(stalled_rate > 20e6, "stalled_rate is {stalled_rate}");
     }
 
     #[test]
