@@ -40,6 +40,8 @@ We ran the load simulator of 7e72eb0a, that of ab29cae3, and a build of the latt
 So the timeouts caused no regression. The bold results have other causes: [K1026](bugs/bug-k1026-overdue-verifications-in-arrival-order.md) and [K1038](bugs/bug-k1038-overload-keeps-the-capacity-estimate.md).
 With K1026's fix, twelve strategy files have nearly the same gaps on seven validators as in 7e72eb0a, in eight seeds each.
 
+With both fixes, two of seven validators that crash on links of 5 Mbit/s, which 30 KB records overload, give gaps with a mean of 3.4 s and a maximum of 5.4 s in eight seeds. 7e72eb0a has 3.5 and 4.8 s.
+
 **Why claims gain nothing.** The deadline uses the q-th lowest round trip and sync. While q honest validators vote and are heard, that is at most an honest one's. The new term of three current round trips
 matters only beyond 333 ms, and beyond four thirds of the unloaded one. So colluders would have to lengthen the queue of an honest link, which already lengthened the step timeouts of 7e72eb0a. The simulator
 shares a downlink between connections, so it cannot show a flood that a real bottleneck queues in arrival order.
@@ -48,12 +50,12 @@ shares a downlink between connections, so it cannot show a flood that a real bot
 
 62 seeds with up to 16 validators passed after the fixes, with a longest gap of 3.55 s. Four were overloaded. 28 seeds with 31 validators passed before the fixes, on wider links. No seed with 100 validators finished then.
 
-After K1026's fix, 110 of 111 further seeds with up to 16 validators passed, with a longest gap of 2.7 s. With 100 validators, seeds 1 and 2 passed. Neither failure is a commit gap:
+After the fixes of K1026 and K1038, 110 of 111 further seeds with up to 16 validators passed, with a longest gap of 2.4 s. With 100 validators, seeds 1 and 2 passed before the latter, and were not repeated. Neither failure is a commit gap:
 
 | Seed | Longest gap, s | Slowest request from 5 s after the last fault, s |
 |---|---|---|
-| 224: seven validators on full links of 2 Mbit/s | 1.4 | 6.2, and 7.7 in 7e72eb0a |
-| 3 with 100 validators, on 40 Mbit/s | 3.0 | 6.5 |
+| 224: seven validators on full links of 2 Mbit/s | 1.4 | 5.7, and 7.7 in 7e72eb0a |
+| 3 with 100 validators, on 40 Mbit/s | 3.0 | 7.7, and 6.5 before K1038's fix |
 
 | Worst seeds on real processes of a busy machine | Before the fixes | After |
 |---|---|---|
