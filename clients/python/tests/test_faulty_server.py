@@ -247,9 +247,9 @@ class Ledger:
         while True:
             output, server = self.run_script(server_type, SCRIPTS[name])
             assert output == self.expected_outputs[name], f"the output is {output[:300]!r}"
-            if server.lie_time_s is None:
-                return False
             lie_time_s = lie_time_s or server.lie_time_s
+            if lie_time_s is None:
+                return False
             delay_s = (server.evidence_time_s or get_clock().time_s) - lie_time_s
             assert delay_s + self.flag_delay_s <= MAX_FLAG_DELAY_S, (
                 f"a signed lie has yielded no evidence for {delay_s:.1f} s, and a flag takes "
