@@ -10,7 +10,7 @@ The lists of calls come from the source and from `--help`, so a call without a c
 |---|---|---|
 | The honest run is the oracle | An expected value per case | A weak assertion, such as "not empty", passes an omission |
 | BFT mode is pinned, and the liar is flagged once, by a real read | A flag and a clearance per case | Seals would change the ledger between runs. Each case instead shows evidence that verifies offline and that a validator takes |
-| A case is repeated if it ends before a signed lie reaches it | Evidence from every run | A hedge can win on a loaded machine, and the proxy cannot see whether the reader got the lie. A read that never reports still fails |
+| A case is repeated if it ends before a signed lie reaches it | Evidence from every run | A hedge can win on a loaded machine, and the proxy cannot see whether the reader got the lie. Once a lie is signed, the case needs evidence |
 | The time from a case's first lie until an honest validator takes evidence that flags, plus the time of the one real flag, is at most 30 s | The wall clock | The clock counts the test's own ticks, so a stall of the whole machine fails no case |
 
 **Result.** It found K946. It takes about two minutes of one worker. It has four validators, no replica and no change of the validator set, which `test_every_call.py` and `test_replica.py` have.

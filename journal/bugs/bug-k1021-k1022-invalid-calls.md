@@ -6,7 +6,7 @@
 | K1022 | A model-made reading of `store_result`, and then a test | Behind two invalid calls with its id, the conflict of a pending call was dropped, and an update passed it. An invalid call could also revive the conflict of a superseded one | Only the last pending call of an id was listed, with a pointer to one that it hid |
 
 **Fix.** The last earlier call with an id decides, whether it is valid or not. The index lists all pending calls of an id, and a result supersedes the earlier ones. An update compares the
-ledger with the content of an invalid call, as with that of a cancelled one. An invalid trade id is not compared, so its correction by another process still admits the update.
+ledger with the content of an invalid call, as with that of a cancelled one, whatever a later call with that id records. An invalid trade id is not compared, so its correction by another process still admits the update.
 
 **Tests.** `invalid_calls_with_its_id_do_not_hide_the_conflict_of_a_pending_call`, `an_invalid_call_does_not_revive_the_conflict_of_a_superseded_call` and `after_covers_the_content_of_an_invalid_call`.
 

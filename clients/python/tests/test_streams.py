@@ -440,6 +440,43 @@ def test_after_names_the_last_of_several_calls_that_have_not_run(devnet: Devnet)
     assert isinstance(asyncio.run(submit_records())[1], PredecessorFailedError)
 
 
+def test_an_earlier_task_does_not_hide_the_last_call_of_its_id(devnet: Devnet) -> None:
+    """K1035."""
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            retry = asyncio.create_task(client.submit(source))
+            with pytest.raises(ConflictError):
+                await client.submit(replace(source, payload=b"changed"))
+            await retry
+            with pytest.raises(PredecessorFailedError):
+                await client.submit(update)
+
+    source = build_record()
+    update = replace(build_record(StreamUpdate("earlier task", 0)), after=source.request_id)
+    asyncio.run(submit_records())
+
+
+def test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names(devnet: Devnet) -> None:
+    """K1036."""
+
+    async def submit_records() -> list[type]:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(replace(notice, payload=b"other"))
+            calls = asyncio.gather(*map(client.submit, records), return_exceptions=True)
+            return list(map(type, await asyncio.wait_for(calls, 120)))
+
+    notice, rejected = build_record(), build_record(StreamUpdate("gathered", 7))
+    records = [notice, replace(rejected, version_observed=True)]
+    for index, source in enumerate([notice, rejected]):
+        invoice = replace(build_record(), after=source.request_id)
+        update = build_record(StreamUpdate(f"gathered {index}", 0))
+        records += [invoice, replace(update, after=invoice.request_id)]
+    outcomes = [it.__name__ for it in asyncio.run(submit_records())[2:]]
+    assert outcomes == ["CommitCertificate"] * 2 + ["PredecessorFailedError"] * 2
+
+
 def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
     """K1019."""
 

@@ -12,6 +12,7 @@ mod callbacks;
 mod client;
 mod key_signer;
 mod mailbox;
+mod reservation;
 mod runtime;
 mod subscription;
 mod values;
@@ -23,6 +24,7 @@ mod _native {
         callbacks::SigningRequest,
         client::Client,
         mailbox::{EventRoute, Mailbox},
+        reservation::Reservation,
         runtime::Call,
         subscription::Subscription,
     };

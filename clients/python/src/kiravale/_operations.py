@@ -117,12 +117,9 @@ class Session:
         try:
             return list(map(_values.encode_record, records))
         except (TypeError, FormatError):
-            self.fail_records([it for it in records if isinstance(it, Record)])
+            unsent = [it for it in records if isinstance(it, Record)]
+            self.native.fail_records(list(map(_values.encode_unsent_record, unsent)))
             raise
-
-    def fail_records(self, records: list[Record]) -> None:
-        """Counts `records` as calls that were cancelled before they were signed."""
-        self.native.fail_records(list(map(_values.encode_unsent_record, records)))
 
     def skip_failed_records(self, request_ids: UUID | Iterable[UUID]) -> None:
         if isinstance(request_ids, UUID):
@@ -133,15 +130,19 @@ class Session:
     def get_failed_request_ids(self) -> list[UUID]:
         return [UUID(bytes=it) for it in self.native.get_failed_request_ids()]
 
-    def submit(self, record: Record) -> Operation[CommitCertificate]:
-        start_call = partial(self.native.submit, self.encode_records([record])[0])
+    def submit(
+        self, record: Record, reservation: _native.Reservation | None = None
+    ) -> Operation[CommitCertificate]:
+        start_call = partial(self.native.submit, self.encode_records([record])[0], reservation)
         return Operation(start_call, _values.decode_certificate)
 
-    def submit_many(self, records: Iterable[Record]) -> Operation[list[CommitCertificate]]:
+    def submit_many(
+        self, records: Iterable[Record], reservation: _native.Reservation | None = None
+    ) -> Operation[list[CommitCertificate]]:
         encoded_records = self.encode_records(check_iterable("records", records))
         certificates: list[CommitCertificate] = []
         return Operation(
-            partial(self.native.submit_many, encoded_records),
+            partial(self.native.submit_many, encoded_records, reservation),
             lambda _: certificates,
             lambda group: certificates.extend(map(_values.decode_certificate, group)),
         )

@@ -1,18 +1,18 @@
 """The asynchronous client."""
 
 import asyncio
-import inspect
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from datetime import datetime
 from typing import Any, Self, TypeVar
 from uuid import UUID
-from weakref import WeakKeyDictionary, WeakValueDictionary
+from weakref import WeakValueDictionary
 
 from kiravale._arguments import check_iterable
 from kiravale._callbacks import CallbackRunner
 from kiravale._dispatcher import Dispatcher
-from kiravale._native import EventRoute
+from kiravale._lazy_call import LazyCall, StartCall
+from kiravale._native import EventRoute, Reservation
 from kiravale._operations import Operation, Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
@@ -46,9 +46,8 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
-        #: The coroutine of the last call of each id without streams, and its unsent records.
-        self._lazy_calls = WeakValueDictionary[UUID, Coroutine[Any, Any, Any]]()
-        self._lazy_records = WeakKeyDictionary[Coroutine[Any, Any, Any], dict[UUID, Record]]()
+        #: The last call of each id, if it has no streams.
+        self._lazy_calls = WeakValueDictionary[UUID, LazyCall[Any]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -68,14 +67,17 @@ class AsyncClient:
         request: submit the same record again to learn its outcome.
         """
         return self._schedule_submission(
-            lambda _: self._start_operation(self._session.submit(record)), [record]
+            lambda _, reservation: self._start_operation(self._session.submit(record, reservation)),
+            [record],
         )
 
     def start_submission(
         self, record: Record
     ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        return self._schedule_submission(lambda _: self._queue_record(record), [record])
+        return self._schedule_submission(
+            lambda _, reservation: self._queue_record(record, reservation), [record]
+        )
 
     def submit_many(
         self, records: Iterable[Record]
@@ -86,7 +88,9 @@ class AsyncClient:
         first failure. Submitting the same records again is safe.
         """
         return self._schedule_submission(
-            lambda it: self._start_operation(self._session.submit_many(it)),
+            lambda it, reservation: self._start_operation(
+                self._session.submit_many(it, reservation)
+            ),
             records,
         )
 
@@ -191,18 +195,10 @@ class AsyncClient:
         return await self._run_operation(self._session.submit_evidence(evidence))
 
     def _schedule_submission(
-        self,
-        start_call: Callable[[Iterable[Record]], Callable[[], Awaitable[T]]],
-        records: Iterable[Record],
+        self, start_call: StartCall[T], records: Iterable[Record]
     ) -> Coroutine[Any, Any, T]:
-        """`start_call` takes `records`, and returns a function that waits for the result."""
-
         async def await_result(wait_for_result: Callable[[], Awaitable[T]]) -> T:
             return await wait_for_result()
-
-        async def run_lazy_call() -> T:
-            unsent_records.clear()
-            return await start_call(records)()
 
         async def raise_error(error: Exception) -> T:
             raise error
@@ -214,38 +210,29 @@ class AsyncClient:
             if not isinstance(records, Collection):
                 records = check_iterable("records", records)
             valid_records = [it for it in records if isinstance(it, Record)]
-            unsent_records = {
-                it.request_id: it for it in valid_records if isinstance(it.request_id, UUID)
-            }
-            self._register_lazy_records(it.after for it in valid_records if it.streams)
+            request_ids = [it.request_id for it in valid_records if isinstance(it.request_id, UUID)]
+            self._order_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
             if is_eager or any(it.streams for it in valid_records):
-                for request_id in unsent_records:
-                    self._lazy_calls.pop(request_id, None)
-                return await_result(start_call(records))
+                return await_result(start_call(records, None))
         except Exception as error:
             return raise_error(error)
-        coroutine = run_lazy_call()
-        self._lazy_records[coroutine] = unsent_records
-        self._lazy_calls.update(dict.fromkeys(unsent_records, coroutine))
+        call = LazyCall(start_call, records)
+        coroutine = call.create_coroutine()
+        self._lazy_calls.update(dict.fromkeys(request_ids, call))
         return coroutine
 
-    def _register_lazy_records(self, request_ids: Iterable[object]) -> None:
-        """Makes an update compare the ledger with the unstarted calls of `request_ids`.
-
-        They are not sent, because the task of such a coroutine may be cancelled already.
-        """
-        for request_id in (it for it in request_ids if isinstance(it, UUID)):
-            call = self._lazy_calls.pop(request_id, None)
-            if call and inspect.getcoroutinestate(call) == inspect.CORO_CREATED:
-                record = self._lazy_records[call].get(request_id)
-                self._session.fail_records([record] if record else [])
+    def _order_lazy_calls(self, request_ids: Iterable[object]) -> None:
+        """The calls of one id must keep their order, and precede an update that names that id."""
+        for request_id in request_ids:
+            if isinstance(request_id, UUID) and (call := self._lazy_calls.pop(request_id, None)):
+                call.reserve_order(self._session)
 
     def _queue_record(
-        self, record: Record
+        self, record: Record, reservation: Reservation | None
     ) -> Callable[[], Awaitable[asyncio.Future[CommitCertificate]]]:
         self._attach_callbacks()
         (encoded_record,), route = self._session.encode_records([record]), EventRoute()
-        call, is_queued = self._session.native.start_submission(encoded_record, route)
+        call, is_queued = self._session.native.start_submission(encoded_record, reservation, route)
 
         async def wait_until_queued() -> asyncio.Future[CommitCertificate]:
             outcome = await self._get_dispatcher().wait_until_queued(call, is_queued, route)
