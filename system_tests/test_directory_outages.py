@@ -284,12 +284,11 @@ def test_quorum_never_resumes_from_the_substitutes_of_an_earlier_outage(devnet: 
         check_recovery(devnet, entry)
 
 
-@pytest.mark.parametrize(
-    ("name", "keeps_files"), [("vote-log", False), ("vote-log", True), ("ledger", False)]
-)
+@pytest.mark.parametrize("keeps_files", [False, True])
 def test_validators_use_and_return_to_the_volume_to_which_a_directory_was_moved(
-    devnet: Devnet, name: str, keeps_files: bool
+    devnet: Devnet, keeps_files: bool
 ) -> None:
+    name = "vote-log"
     for validator in AFFECTED:
         devnet.require_vote(validator)
     with ExitStack() as stack:
@@ -310,13 +309,62 @@ def test_validators_use_and_return_to_the_volume_to_which_a_directory_was_moved(
             # A real volume is another file system, whose files have no links here.
             devnet.run_script(f"rm -rf {devnet.get_data_directory(validator)}/vote-log-links")
             stack.enter_context(devnet.run_validator(validator))
-        assert read_phases(devnet, 4).count("rejoining") == (2 if name == "vote-log" else 0)
+        assert read_phases(devnet, 4).count("rejoining") == 2
         with devnet.pause_validators(*AFFECTED):
             for validator in AFFECTED:
                 exchange_directory(devnet, validator, name, "mount-point", "volume")
         check_recovery(devnet, entry)
         for validator in AFFECTED:
             devnet.require_vote(validator)
+
+
+def is_adopted_at_exchange(devnet: Devnet, name: str, old: str, new: str) -> bool:
+    """Runs validator 3, exchanges its directory `name`, and returns whether it adopts `new`."""
+    log_path = devnet.working_directory / "validator.log"
+    log_path.write_text("")
+    with devnet.run_validator(3, ("bash", "-c", 'exec "$0" "$@" 2> >(tee -a validator.log)')):
+        devnet.require_vote(3)
+        with devnet.pause_validators(3):
+            exchange_directory(devnet, 3, name, old, new)
+        pattern = "recovering from directories|resumes when it is back"
+        match = wait_until(lambda: re.search(pattern, log_path.read_text()))
+        if is_adopted := match[0] == "recovering from directories":
+            devnet.require_vote(3)
+        return is_adopted
+
+
+@mark_open_bug("K1015")
+def test_validator_returns_to_the_volume_to_which_its_ledger_was_moved(devnet: Devnet) -> None:
+    path = devnet.stop_devnet_validator(3) / "ledger"
+    shutil.copytree(path, get_side_path(devnet, "volume", 3))
+    devnet.run_script(f"find {path} -mindepth 1 -delete")
+    exchange_directory(devnet, 3, "ledger", "mount-point", "volume")
+    with devnet.run_validator(3):
+        devnet.require_vote(3)
+    exchange_directory(devnet, 3, "ledger", "volume", "mount-point")
+    is_adopted = is_adopted_at_exchange(devnet, "ledger", "mount-point", "volume")
+    require_promise(is_adopted, "the validator waits for the mount point")
+
+
+@pytest.mark.parametrize("has_new_disk", [False, pytest.param(True, marks=mark_open_bug("K1031"))])
+def test_validator_never_leaves_its_emptied_volume_for_the_mount_point(
+    devnet: Devnet, has_new_disk: bool
+) -> None:
+    devnet.require_vote(3)
+    path = devnet.stop_devnet_validator(3)
+    exchange_directory(devnet, 3, "vote-log", "volume", "mount-point")
+    assert is_adopted_at_exchange(devnet, "vote-log", "mount-point", "volume")
+    if has_new_disk:
+        exchange_directory(devnet, 3, "vote-log", "failed-volume", "absent")
+    else:
+        # A restore deletes an empty directory, unless it is the root of a volume.
+        (path / "vote-log/lost+found").mkdir()
+        devnet.run_script(
+            f"""kiravale backup --data-directory {path} --output backup
+            kiravale restore --data-directory {path} --backup backup"""
+        )
+    is_adopted = is_adopted_at_exchange(devnet, "vote-log", "volume", "mount-point")
+    require_promise(not is_adopted, "the validator has moved its log to the mount point")
 
 
 @mark_open_bug("K938")

@@ -221,9 +221,6 @@ impl DirectoryGuard {
             if path.is_dir() && directories.iter().all(|it| it.pin.get_path() != path) {
                 let pin = PinnedDirectory::open(&path)?.into();
                 let id = read_directory_id(&path)?;
-                if self.is_vacated(&path, kind, id)? {
-                    history.retain(|it| it.id != id);
-                }
                 let index = history.iter().position(|it| it.id == id).unwrap_or(history.len());
                 if index == history.len() {
                     let last_write =
@@ -247,21 +244,6 @@ impl DirectoryGuard {
             tracing::warn!(%error, "cannot write {HISTORY_FILE}");
         }
         Ok(())
-    }
-
-    /// Returns whether the directory `path` with `id` is empty, and is not known to be the last one in use.
-    /// It may be the mount point of a volume to which its files were moved, so it must follow that volume
-    /// in the history.
-    fn is_vacated(
-        &self,
-        path: &Path,
-        kind: Option<DirectoryKind>,
-        id: DirectoryId,
-    ) -> io::Result<bool> {
-        Ok(kind.is_some()
-            && find_last_write(path, kind)?.is_none()
-            && !is_directory_of_last_vote(&self.data_path, id)?
-            && read_last_ledger(&self.data_path).is_none_or(|last| last.id != id))
     }
 
     /// Writes [`HISTORY_FILE`] unless the device has it. Returns whether it had changed since the last call.

@@ -6,7 +6,8 @@
 //!
 //! A log in any other directory is outdated, and so lost (D4), unless it has the file's token. Each process
 //! draws a token at its first vote, and stores it only beside its own log. So a copy that was made after the
-//! last run has it, and a directory that an earlier run has left behind does not.
+//! last run has it, and a directory that an earlier run has left behind does not. Tokens increase, which
+//! also exposes the log of an earlier run in a directory with the same id.
 //!
 //! The file's loss or an edit can keep a replaced storage secret until the next vote, or cause what deleting
 //! the log or putting back an older one would.
@@ -42,14 +43,16 @@ struct LastVoteLog {
     token: u64,
 }
 
-/// Returns whether `vote-log/` may lack a vote that the validator has stored in another directory.
+/// Returns whether `vote-log/` may lack a vote that the validator has stored in another directory or volume.
 pub(crate) fn is_log_outdated(data_path: &Path) -> io::Result<bool> {
     let Some(last) = read_file(data_path)? else { return Ok(false) };
-    if last.log_directory == read_log_directory_id(data_path)? {
-        return Ok(false);
-    }
     let bytes = read_from_device(&data_path.join(TOKEN_FILE), 0..MAX_FILE_BYTES)?;
-    Ok(!serde_json::from_slice::<Vec<u64>>(&bytes).is_ok_and(|it| it.contains(&last.token)))
+    let tokens = serde_json::from_slice::<Vec<u64>>(&bytes).unwrap_or_default();
+    if last.log_directory == read_log_directory_id(data_path)? {
+        // A block-level copy has the id of its original. A greater token only shows that `last` is old.
+        return Ok(tokens.iter().max().is_some_and(|&token| token < last.token));
+    }
+    Ok(!tokens.contains(&last.token))
 }
 
 /// States that the log in `vote-log/` accounts for every vote so far, although it is no copy.
@@ -103,14 +106,15 @@ fn record_log(
     is_substitute: bool,
 ) -> io::Result<()> {
     let data_path = files.get_data_path();
+    let last = read_file(data_path)?;
+    let token_step = u64::from(rand::random::<u32>()) + 1;
     let current = LastVoteLog {
         data_directory: read_directory_id(data_path)?,
         log_directory: read_log_directory_id(data_path)?,
         was_missing: false,
         is_substitute,
-        token: rand::random(),
+        token: last.map_or(0, |it| it.token).wrapping_add(token_step),
     };
-    let last = read_file(data_path)?;
     if last.is_some_and(|last| last.was_missing && last.log_directory != current.log_directory) {
         damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
     }

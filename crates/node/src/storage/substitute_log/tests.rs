@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::storage::directory_guard::DirectoryGuard;
-use crate::storage::last_vote_log::{is_log_outdated, record_vote};
+use crate::storage::last_vote_log::{LAST_VOTE_LOG_FILE, TOKEN_FILE, is_log_outdated, record_vote};
 
 const KEY: &StorageKey = &StorageKey::PUBLIC;
 const VOLUME_VOTE: u8 = 1;
@@ -191,6 +191,22 @@ fn copy_is_current_only_until_a_later_process_votes() {
         fs::rename(&path, outage.get_path("hidden")).unwrap();
         fs::rename(copy_path, path).unwrap();
         assert_eq!(is_log_outdated(outage.root.path()).unwrap(), has_later_vote);
+    }
+}
+
+/// A block-level copy keeps the directory's id, as do files that are put back.
+#[test]
+fn log_with_the_same_directory_id_is_outdated_only_with_an_earlier_token() {
+    for (name, is_outdated) in [(TOKEN_FILE, true), (LAST_VOTE_LOG_FILE, false)] {
+        let outage = Outage::new();
+        let (path, content) = (outage.root.path(), fs::read(outage.get_path(name)).unwrap());
+        for _ in 0..2 {
+            record_vote(&Disk::default(), &HintFiles::new(path), &DamageLog::default()).unwrap();
+        }
+        fs::write(outage.get_path(name), content).unwrap();
+        assert_eq!(is_log_outdated(path).unwrap(), is_outdated, "{name} is old");
+        fs::remove_file(outage.get_path(TOKEN_FILE)).unwrap();
+        assert!(!is_log_outdated(path).unwrap());
     }
 }
 
