@@ -250,6 +250,12 @@ fn start_that_a_failed_open_refuses_keeps_the_vote_log() {
 
 #[cfg(feature = "fault-injection")]
 #[test]
+fn start_that_a_failed_read_refuses_keeps_the_vote_log() {
+    fail_start_at_each_call(kiravale_ledger::FileOperation::Read);
+}
+
+#[cfg(feature = "fault-injection")]
+#[test]
 fn start_that_a_failed_write_fsync_or_rename_refuses_keeps_the_vote_log() {
     use kiravale_ledger::FileOperation::{Rename, Sync, Write};
     [Write, Sync, Rename].into_iter().for_each(fail_start_at_each_call);
