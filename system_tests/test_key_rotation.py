@@ -64,8 +64,8 @@ def test_a_linked_key_stays_off_the_data_volume(
     assert not key_path.with_name("next-validator.key").exists()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a key to another user")
 def test_a_rotation_keeps_another_users_key_without_a_ledger_id(new_devnet: Devnet) -> None:
+    assert os.geteuid() == 0, "only root can give a key to another user"
     key_path = new_devnet.stop_devnet_validator(3) / "validator.key"
     key_directory = new_devnet.working_directory / "secrets"
     key_directory.mkdir()

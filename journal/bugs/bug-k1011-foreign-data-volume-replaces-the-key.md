@@ -26,4 +26,6 @@ If both key files are links, the old target simply stays, so a read-only key dir
 
 **Cost.** One new file. A key directory without it, or with another ledger's, keeps its retired keys until the operator deletes them.
 
-**Limit.** A key directory of release 0.4.0 takes its ledger id from the data volume of its first start under this release. If the editor precedes that start, the first rotation keeps the key, and a second edit can delete it.
+**Open.** A key directory of release 0.4.0 takes its ledger id from the data volume of its first start under this release. If the editor precedes that start, the first rotation keeps the key, and a second edit can delete it.
+`foreign_data_volume_at_the_first_start_never_destroys_the_live_key` is the expected failure. If only `init` and `restore` created the file, that would end,
+but every rotation in such a directory would leave its retired key on disk. That was not built.

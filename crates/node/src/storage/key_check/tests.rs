@@ -430,3 +430,20 @@ fn only_a_rotation_in_the_ledger_of_init_deletes_a_key_of_the_key_directory() {
         }
     }
 }
+
+/// K1011. The key directory is one of release 0.4.0, and its first two starts have the editor's volume.
+#[test]
+#[should_panic(expected = "the live key is deleted")]
+fn foreign_data_volume_at_the_first_start_never_destroys_the_live_key() {
+    let (own_set, key_directory) = (TestConsortium::new(5, 1), TempDir::new().unwrap());
+    let (key, key_directory) = (&own_set.validator_keys[0], key_directory.path());
+    write_key_file(&key_directory.join(DataDirectory::KEY_FILE), key).unwrap();
+    for _ in 0..2 {
+        let target_path = find_key_file(key_directory, key).unwrap();
+        let next_target_path =
+            key_directory.join(SecretKey::generate().get_public_key().to_string());
+        load_keys(create_linked_rotation(&target_path, Some(&next_target_path)).root.path())
+            .unwrap();
+    }
+    assert!(find_key_file(key_directory, key).is_some(), "the live key is deleted");
+}
