@@ -30,5 +30,8 @@ A model-made review then found that an overload with only rejected measurements 
 
 Beside four simulations the fixed build had 0.84, 1.02 and 0.99, so the test can still fail. Its run beside CI's other jobs remains the expected failure.
 
+With the fix of [L11](bug-l11-returning-validators-stay-behind.md), runs at load averages of 94 to 145 on 32 cores had 1.00, 0.81 and 1.00, and the validators caught up only after the load.
+At 220 they got 0.8 cores, the generator lagged, and the goodput was 0.23 with that fix and 0.21 without.
+
 **K520.** TCP gives no samples, but we could not reproduce a collapse there: with UDP blocked throughout, the goodput was 0.99 and the longest gap 0.8 s, because the lane backlog limits the load.
 We did not add timestamps to TCP. Slow start delays every path at once, and would be measured as a slow link.

@@ -1,4 +1,4 @@
-# L11: returning validators stay behind under load (fixed for seven validators, open for ten of 31)
+# L11: returning validators stay behind under load (reduced: open on saturated processors, and for ten of 31)
 
 **Found by.** A model-made load test: two of seven validators return after 10 s, while the load takes 54% of each link. They stayed 3 to 9 s behind until the load ended.
 
@@ -56,6 +56,16 @@ Their voters verified overdue batches in arrival order, behind the colluders' ba
 The system test passes 24 of 24 runs, six at a time on four processors, and optimistic mode returns after 10 to 16 s.
 
 The case of seven validators passed once with a debug build, in which the catch-ups took 31 and 38 s. It failed once on saturated processors: they took 66 and 80 s, and optimistic mode returned only after the load.
+
+These are all later runs of that case, with debug builds on a shared machine. The validators return at 16 s, and the load ends at 106 s.
+
+| Build | Cores that the validators got | Catch-ups end at, s | Result |
+|---|---|---|---|
+| With the fix | 1.5; 1.7; 1.7 | 142 and 144; 129 and 130; 129 and 130 | **Three failures** |
+| With the fix | 3.0; 3.4; 2.7 | 50 and 53; 66 and 79; 48 and 55 | Three passes |
+| Without it, beside the second of those | 3.3 | 111 and 112 | Failure |
+
+In the last pass goodput fell to 34% for 5 s near the end, during a peak of the machine's load. We did not trace that, and ran no release build.
 
 **Ten of 31 validators are not solved.** On links of 60 Mbit/s, 21 validators carry about 900 records of 4,400 bytes per second, and `ten_return_under_load.toml` offers 650.
 We ran a debug build on virtual machines of 32 processors, whose steal time was 7 to 38% of their busy time:
