@@ -14,3 +14,6 @@ The lists of calls come from the source and from `--help`, so a call without a c
 | The time from a case's first lie until an honest validator takes evidence that flags, plus the time of the one real flag, is at most 30 s | The wall clock | The clock counts the test's own ticks, so a stall of the whole machine fails no case |
 
 **Result.** It found K946. It takes about two minutes of one worker. It has four validators, no replica and no change of the validator set, which `test_every_call.py` and `test_replica.py` have.
+
+**A failure of the test itself.** On a loaded machine, `evidence list` once got no answer from any validator within its 5 s. All proxies share one interpreter, and with 32 of them a first response took up to 4 s in
+passing runs. That case now runs alone, with the same timeout and servers, which adds 10 s. Building the proxies' TLS contexts earlier did not reduce the delay.

@@ -17,7 +17,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TypeVar
@@ -134,6 +134,8 @@ SCRIPTS = {
     **{f"console {route}": CONSOLE + script for route, script in CONSOLE_ROUTES.items()},
     **{f"gateway {route}": GATEWAY + script for route, script in GATEWAY_ROUTES.items()},
 }
+#: Its timeout is 5 s. All proxies share one interpreter, so 32 can take that long to answer.
+SERIAL_CASE = "kiravale evidence list"
 SERVER_TYPES = [
     faulty_server.OmittingServer,
     faulty_server.ForgingServer,
@@ -149,8 +151,10 @@ SERVER_TYPES = [
 
 def run_cases(run_case: Callable[[str], Result], thread_count: int) -> dict[str, Result]:
     with ThreadPoolExecutor(thread_count) as pool:
+        futures = {SERIAL_CASE: pool.submit(run_case, SERIAL_CASE)}
+        wait(futures.values())
         # The slowest cases are last.
-        futures = {name: pool.submit(run_case, name) for name in reversed(SCRIPTS)}
+        futures |= {it: pool.submit(run_case, it) for it in reversed(SCRIPTS) if it != SERIAL_CASE}
     errors = [f"{name}: {it.exception()!s:.800}" for name, it in futures.items() if it.exception()]
     if errors:
         pytest.fail("\n".join(errors), pytrace=False)
