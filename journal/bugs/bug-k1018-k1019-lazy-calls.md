@@ -15,7 +15,7 @@ The update never learned the named call's outcome, so it could be refused, or ex
 
 **Not chosen.** Searching all tasks for a cancelled one takes quadratic time. Never starting a reserved call blocks a program that awaits the update first.
 
-**Limit.** A coroutine that another one wraps does not show the cancellation of that one's unstarted task, while something still refers to it. A later call with its id then starts it, as does one that is never awaited.
+**Remainder.** [K1039 and K1040](bug-k1039-k1040-cancelled-before-the-first-step.md) are open.
 
 **Tests.** In `clients/python/tests/test_streams.py`: `test_no_call_starts_a_cancelled_task_that_has_not_run` and `test_a_finished_task_does_not_keep_its_client` fail without the fix.
 `test_an_earlier_task_does_not_hide_the_last_call_of_its_id` and `test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names` fail with the attempt.

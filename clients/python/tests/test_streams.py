@@ -1,6 +1,7 @@
 """Records with conditions."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 import pickle
@@ -475,6 +476,47 @@ def test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names(devnet:
         records += [invoice, replace(update, after=invoice.request_id)]
     outcomes = [it.__name__ for it in asyncio.run(submit_records())[2:]]
     assert outcomes == ["CommitCertificate"] * 2 + ["PredecessorFailedError"] * 2
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1039")
+def test_no_call_starts_a_wrapped_coroutine_whose_task_is_cancelled(devnet: Devnet) -> None:
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            with contextlib.closing(client.submit(withdrawn)) as call:
+                task = asyncio.create_task(asyncio.wait_for(call, 120))
+                task.cancel()
+                later_call = client.submit(update)
+                # The update waits for the record of `withdrawn`, which must never be sent.
+                with contextlib.suppress(TimeoutError, PredecessorFailedError):
+                    await asyncio.wait_for(later_call, 120)
+                    pytest.fail("the cancelled record is recorded")
+
+    withdrawn = build_record()
+    update = replace(build_record(StreamUpdate("wrapped", 0)), after=withdrawn.request_id)
+    asyncio.run(submit_records())
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1040")
+def test_an_unsigned_update_is_not_sent_once_its_unstarted_task_is_cancelled(
+    devnet: Devnet,
+) -> None:
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            document_task = asyncio.create_task(client.submit(document))
+            document_task.cancel()
+            tasks = [document_task, asyncio.create_task(client.submit(update))]
+            tasks[1].cancel()
+            await asyncio.sleep(0.1)
+            await client.submit(document)
+            # It waits for the record of `update`, which must never be sent.
+            with contextlib.suppress(TimeoutError, PredecessorFailedError):
+                await asyncio.wait_for(client.submit(successor), 120)
+                pytest.fail("the cancelled update is recorded")
+
+    document = build_record()
+    update = replace(build_record(StreamUpdate("unsigned", 0)), after=document.request_id)
+    successor = replace(build_record(StreamUpdate("unsigned", 1)), after=update.request_id)
+    asyncio.run(submit_records())
 
 
 def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
