@@ -5,9 +5,11 @@ import contextlib
 import gc
 import itertools
 import pickle
+import threading
 import time
 import weakref
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import Any
 
@@ -516,6 +518,35 @@ def test_an_unsigned_update_is_not_sent_once_its_unstarted_task_is_cancelled(
     document = build_record()
     update = replace(build_record(StreamUpdate("unsigned", 0)), after=document.request_id)
     successor = replace(build_record(StreamUpdate("unsigned", 1)), after=update.request_id)
+    asyncio.run(submit_records())
+
+
+def test_an_update_does_not_overtake_a_call_that_another_thread_starts(devnet: Devnet) -> None:
+    """K1041."""
+
+    class SlowRecords(list[Record]):
+        def __iter__(self) -> Iterator[Record]:
+            if threading.current_thread() is not threading.main_thread():
+                is_starting.set()
+                # The call of the update must wait for this one, and so end only after the timeout.
+                has_update.wait(1)
+            return super().__iter__()
+
+    async def submit_records() -> None:
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
+            await client.submit(source)
+            batch = client.submit_many(SlowRecords([replace(source, payload=b"changed")]))
+            with ThreadPoolExecutor() as pool:
+                revision = pool.submit(asyncio.run, batch)
+                assert is_starting.wait(120)
+                call = client.submit(update)
+                has_update.set()
+                with pytest.raises(PredecessorFailedError):
+                    await call
+                assert isinstance(revision.exception(), ConflictError)
+
+    source, is_starting, has_update = build_record(), threading.Event(), threading.Event()
+    update = replace(build_record(StreamUpdate("two threads", 0)), after=source.request_id)
     asyncio.run(submit_records())
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+import threading
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
@@ -22,6 +23,8 @@ class LazyCall(Generic[T]):
 
     def __init__(self, start_call: StartCall[T], records: Iterable[Record]) -> None:
         self._start_call, self._records = start_call, records
+        #: Another thread's later call must wait until the native client has this one.
+        self._lock = threading.RLock()
         self._reservation: Reservation | None = None
         self._wait_for_result: Callable[[], Awaitable[T]] | None = None
 
@@ -34,14 +37,15 @@ class LazyCall(Generic[T]):
 
     def reserve_order(self, session: Session) -> None:
         """Makes it precede all later calls, and starts it soon unless it is cancelled."""
-        if self._reservation or not self._is_unstarted():
-            return
-        try:
-            records = session.encode_records(list(self._records))
-            self._reservation = session.native.reserve_records(records)
-        except Exception:
-            # Its coroutine raises the same error.
-            return
+        with self._lock:
+            if self._reservation or not self._is_unstarted():
+                return
+            try:
+                records = session.encode_records(list(self._records))
+                self._reservation = session.native.reserve_records(records)
+            except Exception:
+                # Its coroutine raises the same error.
+                return
         try:
             loop = asyncio.get_running_loop()
         except RuntimeError:
@@ -60,10 +64,11 @@ class LazyCall(Generic[T]):
 
     def _is_unstarted(self) -> bool:
         coroutine = self._coroutine()
-        is_created = coroutine and inspect.getcoroutinestate(coroutine) == inspect.CORO_CREATED
-        return bool(is_created) and not self._wait_for_result
+        is_open = coroutine and inspect.getcoroutinestate(coroutine) != inspect.CORO_CLOSED
+        return bool(is_open) and not self._wait_for_result
 
     def _start_once(self) -> Callable[[], Awaitable[T]]:
-        if not self._wait_for_result:
-            self._wait_for_result = self._start_call(self._records, self._reservation)
-        return self._wait_for_result
+        with self._lock:
+            if not self._wait_for_result:
+                self._wait_for_result = self._start_call(self._records, self._reservation)
+            return self._wait_for_result
