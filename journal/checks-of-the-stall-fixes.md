@@ -14,14 +14,40 @@ One machine of 32 cores, which carried only about half of the 40,000 tx/s on bot
 
 Both long gaps came during the drain, at 67 and 77 s. The next section looks for their cause.
 
-On 32 idle cores, which carried the load in all runs but one of 7e72eb0a, three alternated runs each gave:
+On a virtual machine of 32 cores that ran nothing else, with data on tmpfs, each commit ran three times, alternately. The later commit is ab29cae3 in the first two rows, and db2ed55c in the others. Both precede the fixes of L11, K1026 and K1038.
 
-| Workload: switches, longest gaps in s | 7e72eb0a | ab29cae3 |
+| Workload | 7e72eb0a: switches | Longest gap, s | With the fixes: switches | Longest gap, s |
+|---|---|---|---|---|
+| `ten_crashes.toml` | 2; 2; 2 | 0.87; 1.89; 0.88 | 2; 2; 2 | 0.75; 1.48; 0.84 |
+| `ten_byzantine.toml` | 1; 1; 1 | 2.51; 0.63; 0.51 | **2; 2; 2** | 0.54; 0.69; 0.58 |
+| `slow_validator.toml` | 0; 2; 0 | 0.34; 1.71; 0.32 | 2*; 0; 0 | 2.17*; 0.44; 0.32 |
+| `flapping_peak.toml` | 2; 2; 2 | 0.53; 0.49; 0.44 | 2*; 2; 2 | 0.80*; 0.53; 0.56 |
+
+Every request was certified, with no violation. No run aborts twice. The second switch of `ten_byzantine.toml` is the return to optimistic mode after the load, which the runs of 7e72eb0a end before.
+The runs marked * are invalid: the processors waited 2,640 s for the host in that round, the p99 schedule lag was 4.6 and 0.34 s, and both aborted before their fault.
+No valid run had less than 28,000 tx/s during its fault, so the gaps at half of the load are neither reproduced nor refuted.
+
+| p50 / p99 during the fault, ms | 7e72eb0a | With the fixes |
 |---|---|---|
-| `ten_crashes.toml` | 2; 0.87, 1.89, 0.88 | 2; 0.75, 1.48, 0.84 |
-| `ten_byzantine.toml` | 1; 2.51, 0.63, 0.51 | 2; 0.54, 0.69, 0.58 |
+| `ten_crashes.toml`, the first 8 s | 1,044 / 2,357; 1,947 / 4,081; 932 / 2,345 | 953 / 2,133; 1,025 / 1,782; 1,015 / 1,997 |
+| `ten_byzantine.toml` | 6,004 / 33,191; 1,009 / 3,274; 790 / 2,557 | 644 / 2,729; 1,050 / 4,292; 873 / 3,912 |
+| `slow_validator.toml` | 3,646 / 38,424; 892 / 10,150; 657 / 1,740 | 58,426 / 109,394*; 606 / 1,685; 629 / 1,688 |
+| `flapping_peak.toml` | 1,246 / 19,791; 618 / 2,082; 595 / 2,631 | 3,229 / 58,834*; 963 / 7,910; 854 / 8,679 |
 
-Both commits abort once. The second switch is the return to optimistic mode after the load, which the run of 7e72eb0a ends before.
+The p99 of `flapping_peak.toml` is about three times that of 7e72eb0a in the two valid pairs, and the largest RSS is 1,366 and 1,401 MB against 1,215 and 1,167. The cause is not traced.
+
+## Ten crashes on overloaded links
+
+The same machine ran `world.toml` with `validator_mbit_s = 12`, seed 7111 and 310 clients without skew. They send 200-byte records at 100 tx/s for 3 s, and then at 900 tx/s until 33 s.
+Validators 0, 3, ..., 27 are down from 10 to 25 s. The validators used at most 8 cores, carried at most 485 tx/s in any phase, and aborted before the crash. **All six runs fail.**
+
+| Run | 7e72eb0a | db2ed55c |
+|---|---|---|
+| 1 | Not drained within 250 s | 7 gaps over 5 s; the longest **20.0 s**, from 33.0 s |
+| 2 | Not drained within 250 s | 10; **29.8 s**, from 29.7 s. Validator 3 did not catch up |
+| 3 | A gap of 90.4 s, and 9,344 of 27,102 requests unanswered | 8; **20.1 s** |
+
+db2ed55c certified every request, and its runs ended at 156 to 200 s. The gaps are not traced.
 
 ## Did 1470fa63 lengthen any gap?
 

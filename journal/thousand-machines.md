@@ -1,6 +1,6 @@
 # Faults at peak load, 100 validators and 1,000 machines
 
-The figures of record are in `docs/performance.md`. `real-machines.md` covers the first runs.
+The figures of record are in `figures-of-earlier-releases.md`. `real-machines.md` covers the first runs.
 
 ## Wrong guesses
 

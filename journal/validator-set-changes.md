@@ -47,5 +47,5 @@ log file kept the seal's certificate. After a removal its signer indexes were ou
 validator would have found its log damaged at its next restart, all at once.
 
 A key rotation at 31 validators and 40,000 tx/s lost no record, but the saturated machine had no capacity
-to drain the backlog ([figures](../docs/performance.md#validator-key-rotation)). The run does not separate
+to drain the backlog ([figures](figures-of-earlier-releases.md#validator-key-rotation)). The run does not separate
 the cost of reconnecting 2,000 clients from that of BFT mode.

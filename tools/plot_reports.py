@@ -1,4 +1,4 @@
-"""Draw the plots of docs/performance.md from `kiravale bench` reports."""
+"""Plot latency against load, or a timeline, from `kiravale bench` reports."""
 
 import argparse
 import json
