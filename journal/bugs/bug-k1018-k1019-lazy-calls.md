@@ -1,23 +1,26 @@
-# K1018, K1019, K1035 to K1037: the order of `AsyncClient`'s unstarted calls
+# K1018, K1019, K1039 to K1041: `AsyncClient`'s calls before their first step
 
-**Found by** model-made tests on real processes: the first two in the fixes of K997, K1013 and K1014, and the others in the failed attempt below.
+**Found by** model-made tests on real processes, of the fixes of K997, K1013 and K1014, and of the attempts below. **All five are open.** Release 0.4.0 was not run.
 
-| Id | Symptom | Cause |
+A call with streams starts when it is made. Any other starts when its coroutine runs, or when a later call has or names one of its ids.
+
+| Id | Symptom | Cause | Expected failure in `clients/python/tests/test_streams.py` |
+|---|---|---|---|
+| K1018 | A call with an id of a just cancelled `submit_many` recorded all 500 records of that batch | A cancelled task's coroutine looks unstarted until the event loop runs again | `test_no_call_starts_a_cancelled_task_that_has_not_run` |
+| K1039 | The same at any later time, if `wait_for` wraps the coroutine | The inner coroutine stays unstarted | `test_no_call_starts_a_wrapped_coroutine_whose_task_is_cancelled` |
+| K1040 | A cancelled update that is still unsigned is recorded | The cancellation precedes the coroutine's body, which would cancel the call, and the task's traceback keeps that alive | `test_an_unsigned_update_is_not_sent_once_its_unstarted_task_is_cancelled` |
+| K1041 | An update is recorded although the call that it names gets a conflict, if another thread is starting that call | Its coroutine counts as started before the native client has the call | `test_an_update_does_not_overtake_a_call_that_another_thread_starts` |
+| K1019 | A finished task keeps its unreferenced client open until a garbage collection | The client holds the function that can start that call, which refers to the client | `test_a_finished_task_does_not_keep_its_client` |
+
+**Failed attempts.** Both broke plain use of `gather`, which is worse than these cases, and both are undone.
+
+| Attempt | Fixed | Caused |
 |---|---|---|
-| K1018 | A call with an id of a just cancelled `submit_many` recorded all 500 records of that batch | A later call started an earlier one to fix their order. A cancelled task's coroutine looks unstarted until the event loop runs again |
-| K1019 | A finished task kept its unreferenced client open | The client held the function that could start that call, which referred to the client |
+| No call starts another. An update registers the named record as a cancelled call, and compares its content with the ledger (705497c2) | K1018, K1019 | K1035: an earlier task counted as the last call of its id. K1036: the update never learned the named call's outcome, so it was refused, or expired after 300 s. K1037: it polled, which doubled the time of 10,000 pairs |
+| A later call only reserves the order of the earlier one, which starts two iterations of the event loop later unless it is cancelled (85293ebb), with a lock for each call (890e8fe7) | K1018, K1019, K1041 | K1044: the updates took the waiting share before their reserved documents. Of 5,000 valid pairs, 69% were unfinished after 40 s, and behind a missing record no call expired |
 
-**Fix.** Order and sending are separate. A later call only *reserves* the earlier one, which makes it a pending call of the Rust client, and sends nothing. Its coroutine takes the reservation over.
-If that has not run after two iterations of the event loop, the call is started, or dropped if it is cancelled. The coroutine owns that state, and the client refers to it weakly.
+`test_an_earlier_task_does_not_hide_the_last_call_of_its_id`, `test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names` and
+`test_gathered_updates_do_not_take_the_capacity_of_their_documents` fail with those attempts.
 
-**Failed attempt (705497c2).** An update registered the named record as a cancelled call, and compared its content with the ledger. An earlier task then counted as the last call of its id (K1035).
-The update never learned the named call's outcome, so it could be refused, or expire after 300 s (K1036). And it polled, which doubled the time of 10,000 pairs (K1037).
-
-**Not chosen.** Searching all tasks for a cancelled one takes quadratic time. Never starting a reserved call blocks a program that awaits the update first.
-
-**Remainder.** [K1039 and K1040](bug-k1039-k1040-cancelled-before-the-first-step.md) are open.
-
-**Tests.** In `clients/python/tests/test_streams.py`: `test_no_call_starts_a_cancelled_task_that_has_not_run` and `test_a_finished_task_does_not_keep_its_client` fail without the fix.
-`test_an_earlier_task_does_not_hide_the_last_call_of_its_id` and `test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names` fail with the attempt.
-
-**Cost.** A reserved call is encoded twice. `gather` of 10,000 pairs took 6.6 s, against 5.2 s with calls that start at once (one run, on a loaded machine).
+**What remains to try.** The second attempt's lock and its weak reference to the call, with an immediate start, passed the scripts of K1019, K1041, K1044 and the earlier ones. It was not kept, because no independent test
+of it could follow. For K1040, a coroutine object whose `throw` and `close` cancel the call is untried.

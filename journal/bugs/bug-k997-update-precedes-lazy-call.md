@@ -6,7 +6,7 @@
 
 **Cause.** A call with streams starts when it is made, and one without only when its coroutine runs. So the client got the document last.
 
-**Fix.** A call with streams first fixes the order of the calls that its `after`s name ([K1018](bug-k1018-k1019-lazy-calls.md)). Any other call without streams stays unsent until it is awaited.
+**Fix.** A call with streams first starts the calls that its `after`s name. Any other call without streams stays unsent until it is awaited.
 
 **Test.** `test_after_covers_the_content_of_a_call_whose_coroutine_has_not_run` in `test_streams.py`, which fails without the fix.
 

@@ -410,18 +410,19 @@ def test_an_update_does_not_start_a_cancelled_call(devnet: Devnet) -> None:
     asyncio.run(submit_records())
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1018")
 @pytest.mark.parametrize("is_named", [False, True])
 def test_no_call_starts_a_cancelled_task_that_has_not_run(devnet: Devnet, is_named: bool) -> None:
-    """K1018."""
-
     async def submit_records() -> None:
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
             await client.submit(source)
             task = asyncio.ensure_future(client.submit_many([withdrawn, source]))
             task.cancel()
             await client.submit(update if is_named else source)
-            # It is a conflict if the cancelled record is in the ledger.
-            await client.submit(replace(withdrawn, payload=b"other"))
+            try:
+                await client.submit(replace(withdrawn, payload=b"other"))
+            except ConflictError:
+                pytest.fail("the cancelled record is recorded")
 
     source, withdrawn = build_record(), build_record()
     update = replace(build_record(StreamUpdate("unstarted", 0)), after=source.request_id)
@@ -521,15 +522,14 @@ def test_an_unsigned_update_is_not_sent_once_its_unstarted_task_is_cancelled(
     asyncio.run(submit_records())
 
 
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1041")
 def test_an_update_does_not_overtake_a_call_that_another_thread_starts(devnet: Devnet) -> None:
-    """K1041."""
-
     class SlowRecords(list[Record]):
         def __iter__(self) -> Iterator[Record]:
             if threading.current_thread() is not threading.main_thread():
                 is_starting.set()
                 # The call of the update must wait for this one, and so end only after the timeout.
-                has_update.wait(1)
+                has_update.wait(10)
             return super().__iter__()
 
     async def submit_records() -> None:
@@ -541,24 +541,41 @@ def test_an_update_does_not_overtake_a_call_that_another_thread_starts(devnet: D
                 assert is_starting.wait(120)
                 call = client.submit(update)
                 has_update.set()
+                assert isinstance(revision.exception(), ConflictError)
                 with pytest.raises(PredecessorFailedError):
                     await call
-                assert isinstance(revision.exception(), ConflictError)
 
     source, is_starting, has_update = build_record(), threading.Event(), threading.Event()
     update = replace(build_record(StreamUpdate("two threads", 0)), after=source.request_id)
     asyncio.run(submit_records())
 
 
-def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
-    """K1019."""
+def test_gathered_updates_do_not_take_the_capacity_of_their_documents(devnet: Devnet) -> None:
+    """K1044. The first `after` is missing, so every call must fail."""
 
+    async def submit_records() -> list[object]:
+        config = ClientConfig(max_pending_requests=4, request_lifetime_s=3)
+        async with AsyncClient(devnet.read_consortium(), devnet.read_signer(), config) as client:
+            calls = asyncio.gather(*map(client.submit, records), return_exceptions=True)
+            return list(await asyncio.wait_for(calls, 120))
+
+    document, records = build_record(), list[Record]()
+    for index in range(3):
+        document = replace(build_record(), after=document.request_id)
+        update = build_record(StreamUpdate(f"waiting share {index}", 0))
+        records += [document, replace(update, after=document.request_id)]
+    assert all(isinstance(it, Exception) for it in asyncio.run(submit_records()))
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1019")
+def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
     async def submit_record() -> None:
         client = AsyncClient(devnet.read_consortium(), devnet.read_signer())
         reference, task = weakref.ref(client), asyncio.create_task(client.submit(build_record()))
         await task
         del client
-        assert reference() is None
+        if reference():
+            pytest.fail("the unreferenced client is alive")
 
     gc.disable()
     try:

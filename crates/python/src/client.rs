@@ -24,7 +24,6 @@ use crate::call_queue::{CallQueue, QueuedRecords};
 use crate::callbacks::{CallbackSigner, EvidenceQueue};
 use crate::key_signer::KeySigner;
 use crate::mailbox::{EventSender, Mailbox, Responder, Value};
-use crate::reservation::Reservation;
 use crate::runtime::{Call, ClosedError, OwnerProcess, Runtime};
 use crate::subscription::Subscription;
 use crate::values::{
@@ -119,19 +118,9 @@ impl Client {
         self.consortium.get_committee().get_changes_after(set_number).iter().map(encode).collect()
     }
 
-    /// Passing the result to a submission replaces that one's records by `records`.
-    fn reserve_records(&self, records: Vec<RecordArgument>) -> PyResult<Reservation> {
-        Ok(Reservation::new(self.get_state()?.queue_records(records)))
-    }
-
-    fn submit(
-        &self,
-        record: RecordArgument,
-        reservation: Option<&Reservation>,
-        responder: Responder,
-    ) -> PyResult<Call> {
+    fn submit(&self, record: RecordArgument, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
-        let records = state.take_records(vec![record], reservation);
+        let records = state.queue_records(vec![record]);
         let is_in_queue = records.is_in_queue();
         let outcome = records.start_sole_record().try_flatten();
         let call = outcome.map(|result| responder.send_result(result.map(encode_certificate)));
@@ -142,14 +131,9 @@ impl Client {
         })
     }
 
-    fn submit_many(
-        &self,
-        records: Vec<RecordArgument>,
-        reservation: Option<&Reservation>,
-        responder: Responder,
-    ) -> PyResult<Call> {
+    fn submit_many(&self, records: Vec<RecordArgument>, responder: Responder) -> PyResult<Call> {
         let state = self.get_state()?;
-        let records = state.take_records(records, reservation);
+        let records = state.queue_records(records);
         Ok(state.runtime.poll_and_spawn_call(Box::pin(async {
             let result = submit_records(records, &responder).await;
             responder.send_result(result);
@@ -160,12 +144,11 @@ impl Client {
     fn start_submission(
         &self,
         record: RecordArgument,
-        reservation: Option<&Reservation>,
         responder: Responder,
     ) -> PyResult<(Call, bool)> {
         let state = self.get_state()?;
         let _context = state.runtime.enter_context();
-        let records = state.take_records(vec![record], reservation);
+        let records = state.queue_records(vec![record]);
         let mut queueing = records.start_sole_record().boxed();
         let (is_queued, queueing) = match queueing.as_mut().now_or_never() {
             Some(result) => (result.is_ok(), Either::Left(future::ready(result))),
@@ -365,16 +348,6 @@ impl Client {
 }
 
 impl OpenClient {
-    fn take_records(
-        &self,
-        records: Vec<RecordArgument>,
-        reservation: Option<&Reservation>,
-    ) -> QueuedRecords {
-        reservation
-            .and_then(Reservation::take_records)
-            .unwrap_or_else(|| self.queue_records(records))
-    }
-
     fn queue_records(&self, records: Vec<RecordArgument>) -> QueuedRecords {
         let records = records.into_iter().map(|record| record.0).collect();
         QueuedRecords::new(&self.client, records, self.call_queue.as_ref())

@@ -12,7 +12,6 @@ mod callbacks;
 mod client;
 mod key_signer;
 mod mailbox;
-mod reservation;
 mod runtime;
 mod subscription;
 mod values;
@@ -24,7 +23,6 @@ mod _native {
         callbacks::SigningRequest,
         client::Client,
         mailbox::{EventRoute, Mailbox},
-        reservation::Reservation,
         runtime::Call,
         subscription::Subscription,
     };

@@ -130,19 +130,15 @@ class Session:
     def get_failed_request_ids(self) -> list[UUID]:
         return [UUID(bytes=it) for it in self.native.get_failed_request_ids()]
 
-    def submit(
-        self, record: Record, reservation: _native.Reservation | None = None
-    ) -> Operation[CommitCertificate]:
-        start_call = partial(self.native.submit, self.encode_records([record])[0], reservation)
+    def submit(self, record: Record) -> Operation[CommitCertificate]:
+        start_call = partial(self.native.submit, self.encode_records([record])[0])
         return Operation(start_call, _values.decode_certificate)
 
-    def submit_many(
-        self, records: Iterable[Record], reservation: _native.Reservation | None = None
-    ) -> Operation[list[CommitCertificate]]:
+    def submit_many(self, records: Iterable[Record]) -> Operation[list[CommitCertificate]]:
         encoded_records = self.encode_records(check_iterable("records", records))
         certificates: list[CommitCertificate] = []
         return Operation(
-            partial(self.native.submit_many, encoded_records, reservation),
+            partial(self.native.submit_many, encoded_records),
             lambda _: certificates,
             lambda group: certificates.extend(map(_values.decode_certificate, group)),
         )

@@ -1,18 +1,19 @@
 """The asynchronous client."""
 
 import asyncio
+import contextlib
+import inspect
 import itertools
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from datetime import datetime
 from typing import Any, Self, TypeVar
 from uuid import UUID
-from weakref import WeakValueDictionary
+from weakref import WeakKeyDictionary, WeakValueDictionary
 
 from kiravale._arguments import check_iterable
 from kiravale._callbacks import CallbackRunner
 from kiravale._dispatcher import Dispatcher
-from kiravale._lazy_call import LazyCall, StartCall
-from kiravale._native import EventRoute, Reservation
+from kiravale._native import EventRoute
 from kiravale._operations import Operation, Session
 from kiravale.certificate import CommitCertificate
 from kiravale.committee import CertifiedHead
@@ -46,8 +47,9 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
-        #: The last call of each id, if it has no streams.
-        self._lazy_calls = WeakValueDictionary[UUID, LazyCall[Any]]()
+        #: The coroutine of the last call of each id without streams, and what starts that call.
+        self._lazy_calls = WeakValueDictionary[UUID, Coroutine[Any, Any, Any]]()
+        self._lazy_starts = WeakKeyDictionary[Coroutine[Any, Any, Any], Callable[[], object]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -67,17 +69,14 @@ class AsyncClient:
         request: submit the same record again to learn its outcome.
         """
         return self._schedule_submission(
-            lambda _, reservation: self._start_operation(self._session.submit(record, reservation)),
-            [record],
+            lambda _: self._start_operation(self._session.submit(record)), [record]
         )
 
     def start_submission(
         self, record: Record
     ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        return self._schedule_submission(
-            lambda _, reservation: self._queue_record(record, reservation), [record]
-        )
+        return self._schedule_submission(lambda _: self._queue_record(record), [record])
 
     def submit_many(
         self, records: Iterable[Record]
@@ -88,9 +87,7 @@ class AsyncClient:
         first failure. Submitting the same records again is safe.
         """
         return self._schedule_submission(
-            lambda it, reservation: self._start_operation(
-                self._session.submit_many(it, reservation)
-            ),
+            lambda it: self._start_operation(self._session.submit_many(it)),
             records,
         )
 
@@ -195,10 +192,20 @@ class AsyncClient:
         return await self._run_operation(self._session.submit_evidence(evidence))
 
     def _schedule_submission(
-        self, start_call: StartCall[T], records: Iterable[Record]
+        self,
+        start_call: Callable[[Iterable[Record]], Callable[[], Awaitable[T]]],
+        records: Iterable[Record],
     ) -> Coroutine[Any, Any, T]:
-        async def await_result(wait_for_result: Callable[[], Awaitable[T]]) -> T:
-            return await wait_for_result()
+        """`start_call` takes `records`, and returns a function that waits for the result."""
+        wait_for_result: Callable[[], Awaitable[T]] | None = None
+
+        def start_once() -> Callable[[], Awaitable[T]]:
+            nonlocal wait_for_result
+            wait_for_result = wait_for_result or start_call(records)
+            return wait_for_result
+
+        async def run_call() -> T:
+            return await start_once()()
 
         async def raise_error(error: Exception) -> T:
             raise error
@@ -211,28 +218,35 @@ class AsyncClient:
                 records = check_iterable("records", records)
             valid_records = [it for it in records if isinstance(it, Record)]
             request_ids = [it.request_id for it in valid_records if isinstance(it.request_id, UUID)]
-            self._order_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
+            self._start_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
             if is_eager or any(it.streams for it in valid_records):
-                return await_result(start_call(records, None))
+                start_once()
+                return run_call()
         except Exception as error:
             return raise_error(error)
-        call = LazyCall(start_call, records)
-        coroutine = call.create_coroutine()
-        self._lazy_calls.update(dict.fromkeys(request_ids, call))
+        coroutine = run_call()
+        self._lazy_starts[coroutine] = start_once
+        self._lazy_calls.update(dict.fromkeys(request_ids, coroutine))
         return coroutine
 
-    def _order_lazy_calls(self, request_ids: Iterable[object]) -> None:
-        """The calls of one id must keep their order, and precede an update that names that id."""
+    def _start_lazy_calls(self, request_ids: Iterable[object]) -> None:
+        """Starts the earlier calls of `request_ids`, unless they were cancelled.
+
+        The calls of one id must start in their order, and before an update that names that id.
+        """
         for request_id in request_ids:
-            if isinstance(request_id, UUID) and (call := self._lazy_calls.pop(request_id, None)):
-                call.reserve_order(self._session)
+            call = self._lazy_calls.pop(request_id, None) if isinstance(request_id, UUID) else None
+            if call and inspect.getcoroutinestate(call) == inspect.CORO_CREATED:
+                # The coroutine of that call raises the same error.
+                with contextlib.suppress(Exception):
+                    self._lazy_starts[call]()
 
     def _queue_record(
-        self, record: Record, reservation: Reservation | None
+        self, record: Record
     ) -> Callable[[], Awaitable[asyncio.Future[CommitCertificate]]]:
         self._attach_callbacks()
         (encoded_record,), route = self._session.encode_records([record]), EventRoute()
-        call, is_queued = self._session.native.start_submission(encoded_record, reservation, route)
+        call, is_queued = self._session.native.start_submission(encoded_record, route)
 
         async def wait_until_queued() -> asyncio.Future[CommitCertificate]:
             outcome = await self._get_dispatcher().wait_until_queued(call, is_queued, route)
