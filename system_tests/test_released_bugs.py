@@ -147,3 +147,22 @@ def test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_bin
         process = wait_until(lambda: next(filter(has_left_release, processes), None))
         require_promise(process.returncode != -signal.SIGHUP, "SIGHUP has ended the validator")
         assert process.returncode is None
+
+
+@mark_open_bug("K1033")
+def test_a_second_upgrade_keeps_the_vote_log_that_release_0_4_0_has_created(
+    tmp_path: Path, released_executable: Path
+) -> None:
+    released, devnet = Devnet(tmp_path, released_executable), Devnet(tmp_path)
+    with released.start_command("Press Ctrl-C", "devnet", "--validators=4"):
+        released.require_vote(3)
+    log_path = devnet.get_data_directory(3) / "vote-log"
+    for release in [devnet, released, devnet]:
+        if release is released:
+            log_path.rename(tmp_path / "lost-log")
+        assert not list(log_path.glob("*.damaged"))
+        with ExitStack() as stack:
+            for validator in range(4):
+                stack.enter_context(release.run_validator(validator))
+            release.require_vote(3)
+    require_promise(not list(log_path.glob("*.damaged")), "the current vote log was set aside")
