@@ -14,6 +14,7 @@
 
 use std::io;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use kiravale_ledger::{DamageLog, Disk, read_from_device};
 use kiravale_types::encoding::format_json;
@@ -46,8 +47,7 @@ struct LastVoteLog {
 /// Returns whether `vote-log/` may lack a vote that the validator has stored in another directory or volume.
 pub(crate) fn is_log_outdated(data_path: &Path) -> io::Result<bool> {
     let Some(last) = read_file(data_path)? else { return Ok(false) };
-    let bytes = read_from_device(&data_path.join(TOKEN_FILE), 0..MAX_FILE_BYTES)?;
-    let tokens = serde_json::from_slice::<Vec<u64>>(&bytes).unwrap_or_default();
+    let tokens = read_tokens(data_path)?;
     if last.log_directory == read_log_directory_id(data_path)? {
         // A block-level copy has the id of its original. A greater token only shows that `last` is old.
         return Ok(tokens.iter().max().is_some_and(|&token| token < last.token));
@@ -107,13 +107,13 @@ fn record_log(
 ) -> io::Result<()> {
     let data_path = files.get_data_path();
     let last = read_file(data_path)?;
-    let token_step = u64::from(rand::random::<u32>()) + 1;
+    let log_tokens = read_tokens(data_path).unwrap_or_default();
     let current = LastVoteLog {
         data_directory: read_directory_id(data_path)?,
         log_directory: read_log_directory_id(data_path)?,
         was_missing: false,
         is_substitute,
-        token: last.map_or(0, |it| it.token).wrapping_add(token_step),
+        token: draw_token(log_tokens.into_iter().chain(last.map(|it| it.token))),
     };
     if last.is_some_and(|last| last.was_missing && last.log_directory != current.log_directory) {
         damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
@@ -145,6 +145,19 @@ pub(crate) fn record_missing_log(
     }
     damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
     files.store_file(disk, LAST_VOTE_LOG_FILE, String::new())
+}
+
+/// Returns a token above `known_tokens`. The clock also keeps it above those that a restore has deleted.
+fn draw_token(known_tokens: impl Iterator<Item = u64>) -> u64 {
+    let now_ns = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_nanos() as u64);
+    let step = u64::from(rand::random::<u16>()) + 1;
+    // Only an edited token overflows.
+    known_tokens.fold(now_ns, u64::max).checked_add(step).unwrap_or(now_ns)
+}
+
+fn read_tokens(data_path: &Path) -> io::Result<Vec<u64>> {
+    let bytes = read_from_device(&data_path.join(TOKEN_FILE), 0..MAX_FILE_BYTES)?;
+    Ok(serde_json::from_slice(&bytes).unwrap_or_default())
 }
 
 fn read_file(data_path: &Path) -> io::Result<Option<LastVoteLog>> {

@@ -211,6 +211,31 @@ fn log_with_the_same_directory_id_is_outdated_only_with_an_earlier_token() {
 }
 
 #[test]
+fn token_increases_after_the_loss_of_either_file_or_both() {
+    // A token that is ahead of the clock must be continued from the remaining file.
+    let cases = [(&[LAST_VOTE_LOG_FILE][..], true), (&[TOKEN_FILE], true)];
+    for (names, is_ahead) in
+        cases.into_iter().chain([(&[LAST_VOTE_LOG_FILE, TOKEN_FILE][..], false)])
+    {
+        let outage = Outage::new();
+        let record_token = || {
+            let files = HintFiles::new(outage.root.path());
+            record_vote(&Disk::default(), &files, &DamageLog::default()).unwrap();
+            let content = fs::read(outage.get_path(TOKEN_FILE)).unwrap();
+            serde_json::from_slice::<Vec<u64>>(&content).unwrap().pop().unwrap()
+        };
+        if is_ahead {
+            fs::write(outage.get_path(TOKEN_FILE), format_json(&[u64::MAX / 2])).unwrap();
+        }
+        let earlier_token = (0..10).map(|_| record_token()).max().unwrap();
+        names.iter().for_each(|name| fs::remove_file(outage.get_path(name)).unwrap());
+        // It exceeds the sum of the random steps.
+        std::thread::sleep(Duration::from_millis(2));
+        assert!(record_token() > earlier_token, "without {names:?}");
+    }
+}
+
+#[test]
 fn lost_links_of_a_substitute_are_recreated() {
     let outage = Outage::new();
     let path = outage.root.path();
