@@ -1,10 +1,66 @@
 # Review of the tests that changed after release 0.4.0
 
-A model-made review of 7e72eb0a..5660d0e0, by a reviewer that wrote none of the changes. It compares each test, checker and mutant file that lost
-lines with its earlier version. It is based on reading: no test was run. Files that only gained lines were read only as successors.
-No workload and no model changed, and no seed was removed.
+Model-made reviews, by models that wrote none of the changes. They compare each test, checker and mutant file that lost lines with its earlier version.
+They are based on reading: no test was run. Files that only gained lines were read only as successors. "Decided" means that the test follows a decided change of behavior.
 
-"Decided" means that the test follows a decided change of behavior. Four tests are weaker, and the verdicts describe 5660d0e0, before any repair.
+The commits from 5660d0e0 to 305fe7ae had a review of which only the repairs in 305fe7ae are recorded.
+
+## From ab29cae3 to 04a15eb0, and f19e81fb
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `no_batch_is_fetched_before_or_between_the_downloads_of_a_start` | **An expected failure, which 0.4.0 passed** | It forbids fetches for 30 s on any link, with blocks 0.9 s late. Its successor `queued_batches_after_a_download_are_neither_fetched_nor_downloaded` forbids fetches and downloads for 11 s, on a link with a queue, with blocks 0.7 s late, which is below the new timeout of 0.8 s. That is looser, so the old test is restored unchanged. Its first fetch now comes after 2 s, because the fix of [L11](bugs/bug-l11-returning-validators-stay-behind.md) deleted the pause. The system test of the slow link is unchanged |
+| `catch_up/tests/pipelining.rs` | As strict | Two expected failures are plain tests, and wait 120 s instead of 2 s. Without the fix, one would wait for a chunk's timeout of 256 s, and the other for an import that never ends. f19e81fb forces the order of the second, and adds an assertion |
+| `rotation_8_and_10_s_after_a_delay_rise_stays_within_nine_link_delays` | Stricter | It is split into three with the same body and limit, so all four cases run, and those at 10 s must pass |
+| `signature_flood_does_not_starve_admission` | As strict | Its settings moved into a helper |
+| `test_faulty_server.py`, `faulty_server.py` | Stricter | Only evidence that flags counts, within 30 s instead of 120 s. The clock omits the time in which the test does not run. A repeated read that gets no lie no longer ends its case |
+| Its case `evidence list` | **A lighter workload, after a failure** | It runs alone, and no longer beside the other cases. Its timeout, faulty servers and assertions are unchanged. That the test's own proxies caused the failure is inferred |
+| `test_validators_use_and_return_to_the_volume_to_which_a_directory_was_moved` | **One case is an expected failure** | The test is newer than ab29cae3. The fix for `ledger/` was undone (K1015, K1031), and that case now has one validator instead of two, and checks no records |
+| `interceptor.py`, `drivers/single_call.rs`, `catch_up/tests.rs`, `certificate_gaps.rs`, `old_key_stays_until_the_next_key_is_durable` | As strict | A closed socket, and new fields and arguments with the earlier behavior |
+| The tests of K1018, K1019 and K1041 in `test_streams.py` | **Expected failures** | They are newer than ab29cae3, and [their fixes were undone](bugs/bug-k1018-k1019-lazy-calls.md). They check the same outcomes. K1041's waits 10 s instead of 1 s for the order that shows the bug |
+| `test_file_model.py` | Stricter | The model also refuses an update behind a recorded update whose base has failed (K1017). Results must still equal it. Its seeds do not reach that rule |
+| `test_row_results.py`, `tampering/key_replacement.rs` | As strict | Code moved into helpers |
+| `test_a_linked_key_stays_off_the_data_volume`, `key_check/tests.rs` | As strict | The exact listing includes `ledger-id`, and the search for the live key skips that file. K1011's expected failure is a plain test |
+| `power_loss_during_or_after_the_copy_leaves_the_last_vote` | Stricter | A lost log no longer passes |
+| `edited_fields.rs`, `edited_records.rs`, `edited_small_files.rs` | Stricter | They edit every certificate and the padding, and fail if a file outside is read. `restore` must accept an invalid `config.toml` (K1025) |
+| `donor_whose_rotation_has_not_committed_counts` | Stricter | The expected failure is a plain test with the same fault, and the cluster must resume. The refusal that remains of K992 has no expected failure |
+| `promise_check/mode_switches.py` | **Accepts one more block. The old model was wrong** | A Match may name the set change that opened its epoch, which the kernel of 0.4.0 allows too. A new test refuses the block before it (L17) |
+| `black_box_check/application_checks.py` | **Exempts more. The old model was wrong** | It ignores the tag of a rejection that was recorded less than 320 s before its expiry, as the client and `formats.md` do. So it reports no wrong answer of K680 for such a rejection, nor a client that sets too short a lifetime |
+| `black_box_check`, `install_next_key` | As strict | Every rotation syncs its key file, which the manual now asks of operators. The manual of 0.4.0 did not |
+| Mutant `built_header_not_compared` | **A larger defect** | It now also defeats the kernel's comparison of headers, which hid the old mutant. No test fails if only the first comparison is removed |
+| Mutants `start_waits_for_one_answer_too_few` and `log_of_a_new_set_has_no_marker` | Stricter | The defects are unchanged, and each names a test that is reported to catch it (K1029) |
+
+## From 305fe7ae to ab29cae3
+
+This reading covered only the parts of test files that lost lines, and neither tests inside source files nor the simulators' models. These changes are not plainly as strict.
+
+| Test | Change |
+|---|---|
+| K892's expected failure | Its limit rose from 720 to 740 ms after a failure. [Its file](bugs/bug-k892-pacing-after-a-delay-rise.md) traces those 20 ms to the measurement |
+| K309's expected failure | The round trip rose from 1.0 to 1.2 s, so that it cannot pass by chance. That is a harder case, but nothing tests 1.0 s |
+| `consecutive_lost_draws_cause_no_stall` | It runs 3 seeds. The expected failure listed 102, and ended at its first failure. An ignored test has 100 |
+| `small_request_commits_while_the_verification_pool_is_blocked` | Its timeout rose from 0.5 to 60 s. The pool stays blocked throughout |
+| `change_set` in `end_to_end/set_changes.rs` | **Slightly looser.** It counts only the connections to the home validator, because a standby is expected. It now fails at any refusal except an overload |
+| The tests of the order of separate appends | Replaced by tests of batches, or deleted with [that order](bugs/bug-k971-k981-implicit-order-of-appends.md) |
+
+## Adapted reproduction scripts
+
+The scripts are model-made, and kept outside this repository. We compared each copy with its original, and read the output of an earlier run where there was one.
+No copy was run against a build that has its bug. [An earlier file](adapted-reproductions.md) lists the adaptations to 0.4.0, and [another](black-box-check.md) those of the black-box check.
+
+| Kind | Scripts | Verdict |
+|---|---|---|
+| The next protocol is 6 | `staged_node_misses_activation_seal`, `missed_activation_never_executes`, `signal_kills_activating_validator` | As strict |
+| An observed version sets `version_observed` | `invalid_after_lets_pipeline_pass`, `shared_client_pipeline_builds_on_competitor` | As strict. The output shows the intended error, and pipelines that win and lose |
+| The original passes because its successor is refused, so a variant gives it an `after` | `k760_update_applies_to_rival_version`, `generator_batch_starts_late`, `unsent_batch_update_is_no_predecessor` | As strict, and the second is stricter. Their successors get 424, `PredecessorFailedError` and no outcome within 30 s, so none is refused. Only the second would fail on a refusal |
+| The same | `k590_outcome_reader_unlinks_pipeline`, `batch_error_unlinks_other_streams` | They accepted any error of the SDK, and so also a refusal. They now fail at one, and are stricter. We saw no run of that form |
+| They expect `FormatError` instead of `PredecessorFailedError` | `earlier_failure_is_forgotten`, `repeated_pipeline_passes_failed_append` | **They pass by the refusal** of an `after` that names a document. They still fail if the update is recorded. `pipelines.rs` has tests of their triggers |
+| A log line without `is_short` counts as a whole check | `short_check_after_missed_rejoin` | **It cannot fail** since the short check was deleted, except in its setup. `verification_times.rs` requires that each check reads every block |
+| The kill is injected at the rename of `validator.key.tmp` | `killed_rotation_leaves_temporary_key`, in two copies | As strict: the final assertion is unchanged, and a missed kill ends in a timeout. One copy keeps the original path too, and so can still show the bug. The other lists the files after the kill |
+
+## From 7e72eb0a to 5660d0e0
+
+No workload and no model changed, and no seed was removed. Four tests are weaker, and the verdicts describe 5660d0e0, before any repair.
 
 | File | Verdict | Reason |
 |---|---|---|
@@ -46,13 +102,13 @@ No workload and no model changed, and no seed was removed.
 | `docs/testing.md` | Not a test | It describes the new fixtures and the marks of expected failures |
 | Tests inside source files | As strict | The one removed test of the damage history has moved to `storage/damage_history.rs`, and the scrub's bound is a constant of 24 hours in place of a deleted option |
 
-## The limit of K890
+### The limit of K890
 
 BR4 promises 5 s with at most f faulty validators and a stable network. The checker enforces that as before, also within a longer gap that has a
 higher limit. The new limit weakens no promise, but it is no evidence for BR4 either. Its factor of 6 is an estimate and is not measured. With a delay
 of 4 s it is 29 s, so only a fault that lasts longer can show a halt such as K69's. The time to resume after a fault is still checked only in stable intervals.
 
-## Repairs
+### Repairs
 
 Another model made these. They add assertions to a product that satisfies them, so none was seen to fail.
 
