@@ -24,13 +24,21 @@ One more exemption is wider than its description: after `disk_full` or `file_lim
 
 ## Changes for this release's fixes
 
-The first run on the newer product failed in three ways. Each is a documented change, and we changed the model to require the new behavior. No second model has checked these.
+The first run on the newer product failed in three ways. Each is a documented change, and we changed the checker to accept it. It requires only the third.
 
 | Product | Checker |
 |---|---|
 | A gateway's `error` event repeats the id (K877) | The load tells it from a record by its type |
 | A new governance key ends the member's encryption key | `revoke_keys` registers the next key, as the manual says. `true_encryption_error` allows the SDK's error only in a call that overlaps that interval for a recipient |
 | An encrypted update has a content tag (K680) | The checker computes the tag, and requires the outcome that the tag implies. Before, it compared only lengths. A request without a marker always passes, so a product that stopped tagging would too |
+
+A model that wrote none of them compared these with the earlier checker, by reading.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| The `error` event | As strict | Before, it was skipped because it had no id. Its id now extends the range in which no record may be missing. The checker does not require that id, which `test_an_error_event_repeats_the_id_from_which_to_resume` does |
+| The end of an encryption key | **Accepts one more error, as the manual does** | That error always failed before. It is allowed from the submission of the replacement until the next key has committed, and the self-test plants one in a call that succeeded. Two more keys per member are reserved for this, so the other rotations are as many as before. The model of the registry does not end the key, so a client that kept using it in that interval would pass |
+| The content tag | Stricter | It follows `formats.md`, and the lengths must still be equal. A retry with another tag must now get a conflict |
 
 ## Self-test
 

@@ -3,7 +3,7 @@
 Model-made reviews, by models that wrote none of the changes. They compare each test, checker and mutant file that lost lines with its earlier version.
 They are based on reading: no test was run. Files that only gained lines were read only as successors. "Decided" means that the test follows a decided change of behavior.
 
-The commits from 5660d0e0 to 305fe7ae had a review of which only the repairs in 305fe7ae are recorded.
+The last section lists what no review has read.
 
 ## From ab29cae3 to 04a15eb0, and f19e81fb
 
@@ -32,7 +32,7 @@ The commits from 5660d0e0 to 305fe7ae had a review of which only the repairs in 
 
 ## From 305fe7ae to ab29cae3
 
-This reading covered only the parts of test files that lost lines, and neither tests inside source files nor the simulators' models. These changes are not plainly as strict.
+This reading covered only the parts of test files that lost lines. These changes are not plainly as strict.
 
 | Test | Change |
 |---|---|
@@ -42,6 +42,50 @@ This reading covered only the parts of test files that lost lines, and neither t
 | `small_request_commits_while_the_verification_pool_is_blocked` | Its timeout rose from 0.5 to 60 s. The pool stays blocked throughout |
 | `change_set` in `end_to_end/set_changes.rs` | **Slightly looser.** It counts only the connections to the home validator, because a standby is expected. It now fails at any refusal except an overload |
 | The tests of the order of separate appends | Replaced by tests of batches, or deleted with [that order](bugs/bug-k971-k981-implicit-order-of-appends.md) |
+
+### Tests inside source files, and the simulators' models
+
+Another model read these, and compared a51189dd with 7e72eb0a. No strategy, workload or invariant of 0.4.0 changed, nor did `crates/model`.
+
+| Test or model | Verdict | Reason |
+|---|---|---|
+| Downloads in the load simulator (1470fa63) | **An easier model on narrow links** | A download ends after 0.5 s of the link's rate if that is below 8 MiB, as it is under 134 Mbit/s. Its timeout of 2 s doubles after each failure, and a late answer starts no second series. So a validator that is behind causes less traffic. The real driver also imports chunks as they arrive, and adapts its timeout from 2 s upwards. The tests of 0.4.0 keep their limits and seeds, but no run of today's product with the earlier model is recorded. The three in `overload.rs` that use `link_overload` have 100 Mbit/s |
+| Syncs in the load simulator | Stricter | An injected fsync delay counts twice per sync, as with the real log and its mark |
+| `harness/src/faults/storage.rs` | As strict | A rollback or an erasure also removes the new links to the vote log, and a copy no longer shares a linked log. Both would otherwise undo the fault |
+| `content_tag.rs` | Stricter | It allows under 40 matches in 20,000, instead of under 12 in 4,000. It is newer than 0.4.0 |
+| `path_meter.rs`, `challenges.rs`, `key_replacement.rs`, `follower.rs`, `budget_waits.rs` | As strict | Only imports, arguments and a call of a deleted function changed |
+
+## From 5660d0e0 to 305fe7ae
+
+The model that read the previous table made this review. It compared each test of 0.4.0 at a51189dd with 7e72eb0a, and each newer test at 305fe7ae with 5660d0e0.
+The table also has the files that lost lines since 7e72eb0a and are in no other section.
+
+| Test of 0.4.0 | Verdict | Reason |
+|---|---|---|
+| `a_server_without_a_lease_serves_only_its_status_set_changes_and_validators` | **Slightly looser at a51189dd** | A follower's second message had to be the error. It now skips any number of empty ranges with any head, within the timeout of 60 s. The race that it avoids needs only one, with the head of the first range |
+| K139's expected failure in `test_distant_validator.py` | **A harder case replaces the old one** | At 600 ms it accepted both results, and at 800 ms it must fail. Nothing runs 600 ms, where the bug is open too. The case at 450 ms and the limit are unchanged |
+| `grants_relay_quotas_and_answers_follow_the_measured_link` | Another workload. The old test was wrong | It now answers the verifications (K893). Its limits are unchanged, and a new test raises the grant's lower limit from 1,000 to 5,000. It no longer runs with a backlog |
+| `test_events_are_filtered_and_resumed_and_have_heartbeats` | Accepts more. The old test was wrong | Up to 19 heartbeats may precede the record, each with an id below its position, and up to 19 may repeat its id. The final assertions are unchanged |
+| The lies in `api/tests/timeline.rs` and `streams.rs`, and `test_a_denial_only_under_another_key_becomes_evidence` | As strict | They force the read to reach the liar, by a stopped validator and no hedging, or by resetting the other calls. One read must then yield evidence. This replaces the loop under "Repairs". They say nothing about a lie that arrives after a hedge |
+| `client_that_exceeds_the_connection_limit_of_its_key_names_that_cause` | As strict, decided | Idle connections are now replaced (K359), so 32 busy clients cause the same error. A new test has 160 idle clients instead of 128 |
+| `test_ordering.py`, `drivers/ordered_calls.rs` | Stricter | The scenarios are unchanged, and the payload of every id is now checked |
+| `small_request_does_not_overtake_a_document_of_its_stream` | Stricter | Another stream's request must commit while the pool is blocked |
+| `test_confidentiality.py`, `test_proxies.py` | As strict, decided | A recipient without a key gets 503 (K949), and an unknown one still gets 400. The same three documents fill two pages (K902) |
+| `equivocation_whose_halves_reach_different_validators_is_flagged` | Stricter | The expected failure is a plain test with the same round and limit |
+| `load/known_issues.rs` | See the row of `consecutive_lost_draws_cause_no_stall` above | Its successor keeps seeds 28 and 32, but CI runs none of the other seeds except 35 |
+| `tools/mutants.toml` | As strict | `builder_records_unverified_evidence`, `reconstruction_needs_f_donors` and `donor_needs_a_vote` have the same defects in changed code |
+| `.ci/run`, `clients/python/check` | As strict | The same suites run, with more of them in parallel |
+| `load/coalitions.rs`, `load/overload.rs`, `scripted/terms.rs`, `slow_links.rs`, `slow_validators.rs`, `live_set_changes.rs`, `rules/standby.rs`, `handshake_tests.rs`, `import_tests.rs`, `link_meter/tests.rs`, `trade_index.rs`, `replaced_directories.rs`, `cluster/set_change.rs`, `faulty_api.py`, `test_directory_outages.py` | As strict | The lost lines are imports, comments, visibility, or code that moved into helpers with the same values |
+
+| Test that is newer than 0.4.0 | Verdict | Reason |
+|---|---|---|
+| `unread_followers_of_a_client_block_none_of_its_calls` | **Shorter** | It calls 50 times in 5 s, instead of 600 times in 60 s. The validator's stall timeout of 60 s ([L14](bugs/bug-l14-unread-followers-block-calls.md)) would allow about 400. Its file records no run of the short form without the fix |
+| `pipeline_programs.rs` | **Accepts more errors**, decided | At 305fe7ae an append could get `VersionSource` after 5 s, and more styles could get `Closed`. The first is gone at a51189dd, where `EarlierCallPending` is allowed only if a predecessor was missing at the call's start. `Closed` still needs a cancelled call, but no longer an ordered client. The seeds are unchanged |
+| K132's expected failure | Replaced. The old test was wrong | [Its file](bugs/bug-k132-false-absence-of-other-key.md) has the reason. The successor has four cases, of which one is an expected failure |
+| `test_a_start_reports_a_deleted_vote_log` | A narrower case | The validator must have voted before its log is deleted |
+| `test_a_live_verification_survives_a_set_change` | As strict | It pauses the command at the manifest, instead of at a second opening of the sets |
+| `test_waiting_records.py`, `pipelines.rs`, `seals.rs`, `edited_fields.rs`, `test_upgrade.py` | As strict, decided | They follow the limit of waiting records, the rules of pipelines, and the protocol in the format file |
+| `waiting_requests.rs`, `control_traffic.rs`, `tampering/key_replacement.rs`, `refused_starts.rs`, `secret_replacement.rs`, `queue_stays_bounded_while_commits_pause`, the test in `log_recovery.rs`, `test_streams.py`, `test_console.py`, `test_encryption_keys.py`, `test_key_rotation.py`, `test_released_upgrade.py`, `test_row_results.py`, and the rest of `test_*_bugs.py` | As strict, or stricter | Expected failures became plain tests with the same limits, and many gained cases or assertions |
 
 ## Adapted reproduction scripts
 
@@ -118,3 +162,11 @@ Another model made these. They add assertions to a product that satisfies them, 
 | `released_vote_log_is_accepted_only_once_...` | The refusal must have status 1. A further start, with the validator's own files and another's released log, must report "has a wrong signature" and "the vote log is lost" |
 | `test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting` | An expected version now needs a statement, so its earlier form is invalid. The new `test_appends_keep_the_order_of_their_calls_in_any_order_of_awaiting` has no `after`, and requires the order of the calls |
 | The case lost to K928 | [The bug is fixed](bugs/bug-k928-second-key-of-a-joining-machine.md), and its expected failure is a plain test |
+
+## What no review has read
+
+- Changes after a51189dd.
+- Added tests and added lines, except those beside a lost line and those of the simulators' models. An added line can weaken a test too.
+- The hooks for fault injection in the product's sources, such as those in `crates/ledger/src/file_system`.
+- Test code in a source file outside its trailing `#[cfg(test)]` module. From 5660d0e0 to ab29cae3 that was only searched for removed assertions and test attributes.
+- The rest of the black-box check's conversion into a package. Only the changes that [its file](black-box-check.md) lists were compared with the earlier checker.
