@@ -83,6 +83,8 @@ After the fixes of K1026 and K1038, 110 of 111 further seeds with up to 16 valid
 | 224: seven validators on full links of 2 Mbit/s | 1.4 | 5.7, and 7.7 in 7e72eb0a |
 | 3 with 100 validators, on 40 Mbit/s | 3.0 | 7.7, and 6.5 before K1038's fix |
 
+The first is the expected failure `requests_on_full_links_commit_within_5_s_after_a_fault`.
+
 | Worst seeds on real processes of a busy machine | Before the fixes | After |
 |---|---|---|
 | 0, 30 | Not run | Pass: 2.69 and 1.07 s |

@@ -5,7 +5,7 @@ A model-made review of e5f01e5..7e72eb0a listed them. Each limit was restored an
 | Test | Result with the earlier limit |
 |---|---|
 | `goodput_holds_when_validators_return_to_slow_links` | It now asserts the violations first, so the tolerated run hides none |
-| A rotation 10 s after a rise of the delay, within 720 ms | 740 ms: [K892](bugs/bug-k892-pacing-after-a-delay-rise.md) |
+| A rotation 10 s after a rise of the delay, within 720 ms | 740 ms, which is now the limit of a plain test: [K892](bugs/bug-k892-pacing-after-a-delay-rise.md) |
 | A grant of 5,000 bytes/s on a downlink of 30,000 | 1,900: [K893](bugs/bug-k893-grant-on-a-slow-downlink.md) |
 | Another stream commits while the verification pool is blocked | It waits: [K894](bugs/bug-k894-blocked-verification-pool.md) |
 | A stall of 3,400 ms as a long round trip ends | 5.008 s: [K263](bugs/bug-k263-stale-silence-timeout.md) |

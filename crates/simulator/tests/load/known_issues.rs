@@ -36,3 +36,10 @@ fn requests_after_a_long_outage_commit_within_5_s() {
         "a request that follows the outage waits over 5 s: {wait_ms} ms"
     );
 }
+
+/// K10. Seven validators have full links of 2 Mbit/s.
+#[test]
+#[should_panic(expected = "a request after the recovery takes")]
+fn requests_on_full_links_commit_within_5_s_after_a_fault() {
+    crate::fault_search::assert_no_stall(224);
+}
