@@ -49,6 +49,12 @@ Validators 0, 3, ..., 27 are down from 10 to 25 s. The validators used at most 8
 
 db2ed55c certified every request, and its runs ended at 156 to 200 s. The gaps are not traced.
 
+## Catch-up under load
+
+`ten_return_under_load.toml` ran once at 33e6d4b4, which has L11's fix, on such a machine. It was valid, and certified all 68,243 requests with no violation and a longest gap of 3.3 s.
+Five validators caught up in 17 to 33 s. **The other five took 94 to 97 s, which is after the load, and optimistic mode did not return.** So issue 43's requirement is not met.
+The validators used 8.3 cores, and latency after the return was 2,485 / 19,509 ms. `catch_up_50gb.toml` was not run in this series.
+
 ## Did 1470fa63 lengthen any gap?
 
 We ran the load simulator of 7e72eb0a, that of ab29cae3, and a build of the latter in which each rule of 1470fa63 could be disabled. "Without" disables all but L35's.

@@ -1,5 +1,40 @@
 # What the fixes of release 0.5.0 cost
 
+## All fixes together
+
+Release 0.4.0 (7e72eb0a) against 33e6d4b4. Two product changes followed it: one to the vote tokens, and one to the start of Python's asynchronous calls.
+Each commit ran three times, alternately and without a warm-up, on a virtual machine (AMD EPYC without AVX-512 IFMA, 32 cores, 126 GiB) whose host had other tenants. The runs are model-made.
+[performance.md](../docs/performance.md) has the methods. Latency is p50 / p99 in ms.
+
+A first run of `peak.toml` on 0.4.0, with all 31 validators on the machine's one ext4 disk, had not finished after 140 s and was stopped. So the full load ran on tmpfs, where **the second fsync costs nothing,** and a shorter run at 5,000 tx/s used the disk.
+
+| Three runs | 0.4.0 | 33e6d4b4 |
+|---|---|---|
+| `peak.toml` on tmpfs, 10 tx/s | 259 / 353; 260 / 354; 260 / 354 | 261 / 353; 260 / 353; 260 / 353 |
+| The first 5 s of the burst | 807 / 1,993; 695 / 925; 858 / 3,991 | 885 / 3,966; 913 / 2,975; 748 / 1,242 |
+| Sustained 40,000 tx/s | 744 / 3,013; 650 / 1,148; 812 / 3,910 | 1,080 / 7,615; 798 / 4,395; 610 / 859 |
+| Its goodput, tx/s | 39,114; 40,047; 40,476 | 39,219; 39,188; 40,231 |
+| Its cores, all validators | 26.3; 26.1; 25.3 | 25.0; 25.0; 25.9 |
+| Largest RSS, MB | 840; 743; 872 | 918; 847; 747 |
+| Longest commit gap, s | 0.35; 0.35; 0.35 | 0.34; 0.65; 0.35 |
+| On disk, 10 tx/s for 3 s | 263 / 355; 263 / 354; 262 / 353 | 265 / 357; 266 / 359; 264 / 358 |
+| On disk, 5,000 tx/s for 10 s | 294 / 386; 292 / 385; 296 / 388 | 304 / 393; 333 / 427; 295 / 385 |
+| **Pipelined updates of one stream per second** | 14,212; 15,045; 15,516 | **11,559; 12,089; 12,531** |
+| The same records without a stream, per second | 34,486; 32,739; 36,033 | **30,257; 25,553; 29,651** |
+| Seconds for which the processors waited for the host, in the whole round | 24; 13; 63 | 88; 168; 11 |
+
+All twelve runs of `bench` were valid, and certified every request with no switch and no violation.
+
+- **Pipelined updates are 20% slower, and plain `submit_many` 14%** (medians). The ranges do not overlap. The comparison does not separate the client's fixes from the second fsync.
+  The earlier figure of 7,600 a second has no recorded method, so only these two columns are comparable.
+- At peak load the medians rise from 744 / 3,013 to 798 / 4,395. The machine is saturated, and the two worst runs are those that the host delayed most, while the best of all six has the fixes. So the runs show no cost, and exclude none.
+- Memory at peak is unchanged: the medians are 840 and 847 MB.
+- On disk, a calm request takes 2 ms more at p50. At 5,000 tx/s the medians differ by 10 ms, and the ranges overlap.
+
+[The fault workloads](checks-of-the-stall-fixes.md#the-four-workloads) were compared too.
+
+## Key rotations
+
 Release 0.4.0 (7e72eb0a) against 42481098, which has the whole check before each Match, the new secret at each rotation, and the second fsync per vote.
 Each ran three times, alternately, on a virtual machine with 32 cores that it shared with other tenants. The data was on tmpfs, so **the second fsync costs nothing here.**
 
