@@ -54,3 +54,5 @@ A model-made test traced both to the checker.
 |---|---|---|
 | 44003 | One in 256 rejections with a short lifetime has the marker of a content tag by chance. [formats.md](../docs/formats.md) counts a tag only 320 s before the expiry | The checker applies that rule too |
 | 44002 | A power loss removed a `next-validator.key` that the check had not synced, so that validator could not vote | Every rotation syncs it, as one of them already did |
+
+A third one showed in seeds 9103 and 9107: the check's snapshots followed symbolic links. After an upgrade and a rollback, `active-binary` was therefore a file, which a start refuses to execute. Snapshots now keep links.

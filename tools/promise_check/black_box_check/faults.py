@@ -153,7 +153,7 @@ class FaultInjector:
         host.send_signal(signal.SIGSTOP)
         self.record_fault("pause for a snapshot", [host])
         await asyncio.sleep(0.1)
-        await asyncio.to_thread(shutil.copytree, host.data_directory, destination)
+        await asyncio.to_thread(shutil.copytree, host.data_directory, destination, symlinks=True)
         host.send_signal(signal.SIGCONT)
 
     async def kill_leaders(self) -> None:

@@ -375,7 +375,7 @@ class OverlappingFaults:
     def copy_snapshot(self, host: Host) -> None:
         snapshot = host.data_directory.with_suffix(".snapshot")
         shutil.rmtree(snapshot, ignore_errors=True)
-        shutil.copytree(host.data_directory, snapshot)
+        shutil.copytree(host.data_directory, snapshot, symlinks=True)
         self.snapshot_keys[host] = len(host.pinned_keys)
 
     def has_snapshot(self, host: Host) -> bool:
@@ -720,7 +720,9 @@ class OverlappingFaults:
     def replace_from_snapshot(self, name: str, host: Host) -> None:
         shutil.rmtree(host.data_directory / name)
         shutil.copytree(
-            host.data_directory.with_suffix(".snapshot") / name, host.data_directory / name
+            host.data_directory.with_suffix(".snapshot") / name,
+            host.data_directory / name,
+            symlinks=True,
         )
 
     async def inject_empty_disk(self, fault: Fault) -> None:
