@@ -124,16 +124,20 @@ async fn a_server_without_a_lease_serves_only_its_status_set_changes_and_validat
     let is_ready = || cluster.validators[0].api.check_readiness().is_ok();
     let client = connect_key(&cluster, &cluster.auditor_key);
     let mut streams = [client.follow(Some(Position(0))), client.follow(None)];
+    let mut first_headers = Vec::new();
     for stream in &mut streams {
-        wait_for(stream.next()).await.unwrap().unwrap();
+        first_headers
+            .push(wait_for(stream.next()).await.unwrap().unwrap().head.map(|it| it.header));
     }
     let set_phase = |phase| {
         cluster.validators[2..].iter().for_each(|it| it.update_status(|it| it.phase = phase))
     };
     set_phase(Phase::Starting);
-    for stream in &mut streams {
+    for (stream, first_header) in streams.iter_mut().zip(first_headers) {
         // The commit's notification can follow the first range, and then repeats its head.
-        let mut results = stream.try_skip_while(|range| ok(range.entries.is_empty()));
+        let mut results = stream.try_skip_while(|range| {
+            ok(range.entries.is_empty() && range.head.as_ref().map(|it| it.header) == first_header)
+        });
         let error = wait_for(results.next()).await.unwrap().unwrap_err();
         assert!(error.to_string().contains("read_lease_s"), "{error}");
     }

@@ -210,6 +210,21 @@ fn log_with_the_same_directory_id_is_outdated_only_with_an_earlier_token() {
     }
 }
 
+/// K1045.
+#[test]
+#[should_panic(expected = "the current log counts as outdated")]
+fn record_from_before_a_move_does_not_discard_the_current_log() {
+    let outage = Outage::new();
+    let path = outage.root.path();
+    let old_record = fs::read(outage.get_path(LAST_VOTE_LOG_FILE)).unwrap();
+    outage.mount_volume();
+    outage.restore_log().unwrap();
+    record_vote(&Disk::default(), &HintFiles::new(path), &DamageLog::default()).unwrap();
+    assert!(!is_log_outdated(path).unwrap());
+    fs::write(outage.get_path(LAST_VOTE_LOG_FILE), old_record).unwrap();
+    assert!(!is_log_outdated(path).unwrap(), "the current log counts as outdated");
+}
+
 #[test]
 fn token_increases_after_the_loss_of_either_file_or_both() {
     // A token that is ahead of the clock must be continued from the remaining file.
