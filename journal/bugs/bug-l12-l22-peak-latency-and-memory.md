@@ -9,6 +9,8 @@
 
 **After the other fixes,** one run of `peak_streams.toml` carried 34,105 tx/s with a p99 of 26 s on a saturated machine. Memory at peak load [equals that of 0.4.0](../cost-of-the-fixes-0.5.md#all-fixes-together).
 
+With the fixes of 0.5.0, one run of `peak_streams.toml` carried 34,105 tx/s with a p99 of 26 s, and [memory at peak](../cost-of-the-fixes-0.5.md) equals that of 0.4.0.
+
 **Fix.** None was tried. No run has shown a halt, a lost request or memory without a bound.
 
 **Test.** None. Both are figures of a saturated machine, so the workloads are their only check.
