@@ -56,3 +56,5 @@ A model-made test traced both to the checker.
 | 44002 | A power loss removed a `next-validator.key` that the check had not synced, so that validator could not vote | Every rotation syncs it, as one of them already did |
 
 A third one showed in seeds 9103 and 9107: the check's snapshots followed symbolic links. After an upgrade and a rollback, `active-binary` was therefore a file, which a start refuses to execute. Snapshots now keep links.
+
+Seed 9132 ended with an error of the check itself, which drew a reassignment on an idle ledger that had no stream. It now skips that fault.

@@ -8,6 +8,6 @@
 
 **Fix.** The refusal states the peer's filtered time, which now counts as its answer.
 
-**Test.** `test_a_boot_clock_is_held_back_although_the_peers_refuse_its_tokens` fails without the fix. The tester's script passes.
+**Test.** `test_a_boot_clock_is_held_back_although_the_peers_refuse_its_tokens` fails without the fix. The finder's script passes.
 
 **Cost.** None.

@@ -646,7 +646,9 @@ class OverlappingFaults:
         )
 
     async def reassign_stream(self) -> None:
-        await self.pass_proposal(Action.REASSIGN_STREAM, "", self.injector.draw_reassignment())
+        # With `--idle`, no stream may exist yet.
+        if self.injector.workload.stream_versions:
+            await self.pass_proposal(Action.REASSIGN_STREAM, "", self.injector.draw_reassignment())
 
     async def replace_encryption_key(self) -> None:
         await self.injector.register_encryption_key(
