@@ -172,3 +172,4 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Review of the promises of release 0.4.0 in 0.5.0](review-of-the-promises-0.5.md)
 - [Checks of the stall fixes](checks-of-the-stall-fixes.md)
 - [Measurements of replaced code](figures-of-earlier-releases.md)
+- [Checks of release 0.5.0 after its last fix](final-checks-0.5.md)

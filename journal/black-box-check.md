@@ -46,9 +46,9 @@ It found 65 of 66 planted violations in the first passing history. `stall_applic
 history had near its end. Lengthening every twentieth call was found in that history, but a model-made review judged it looser. It now lengthens only the call that ends the longest time
 without a pause. The check itself is unchanged.
 
-## Two false violations
+## False violations
 
-A model-made test traced both to the checker.
+A model-made test traced two to the checker.
 
 | Seed | Cause | Change |
 |---|---|---|
