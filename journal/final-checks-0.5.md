@@ -17,7 +17,13 @@ They have four or seven validators and a few hundred requests per second. 50 pas
 ## Reproductions
 
 261 of the 264 cases for release 0.4.0's bugs and earlier ones pass, some as [adapted copies](review-of-changed-tests-0.5.md). The other three are K236, and the two that the manual states as they are (U3 and L27c).
-That count omits the three cases that need idle processors.
+That count omits the three cases that need idle processors, which ran twice each on the idle machine:
+
+| Case | Results |
+|---|---|
+| K69 | Both pass |
+| L11 | Both pass |
+| K650 | **One fails** with a gap of at least 5.4 s. The other passes with 4.6 s |
 
 ## Others
 
@@ -27,3 +33,4 @@ That count omits the three cases that need idle processors.
 | The ignored model check | ab29cae3 | Passed in 509 s |
 | All 183 mutants | ab29cae3 | 180 were caught by their tests. The other three needed [a new test or a corrected table](bugs/bug-k1029-mutants-survived.md), and are now caught |
 | `pipeline_programs.rs`, 2,000 seeds | ab29cae3 | Passed |
+| The README's demo and `verify`, in a fresh clone | d47ecc2a | Passed |
