@@ -138,7 +138,7 @@ impl BlockInputs {
 
     /// Returns the protocol of the block with these inputs and `header`. It is `None` for a block of a
     /// release before 0.4.0, or of a protocol above [`PROTOCOL_VERSION`].
-    pub(crate) fn find_protocol(&self, header: &Header) -> Option<u16> {
+    pub fn find_protocol(&self, header: &Header) -> Option<u16> {
         let mut protocols = INITIAL_PROTOCOL..=PROTOCOL_VERSION;
         protocols.rfind(|&protocol| self.compute_protocol_digest(protocol) == header.inputs_digest)
     }

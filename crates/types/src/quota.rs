@@ -98,7 +98,7 @@ impl QuotaSettings {
     pub(crate) fn set_quota(&mut self, member: Option<String>, quota: Quota, rules: RuleVersion) {
         match member {
             None => self.default = quota,
-            Some(name) if quota == self.default && rules < RuleVersion::Current => {
+            Some(name) if quota == self.default && rules < RuleVersion::Fifth => {
                 _ = self.members.remove(&name)
             }
             Some(name) => _ = self.members.insert(name, quota),

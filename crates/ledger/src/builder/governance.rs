@@ -131,7 +131,7 @@ impl<'a> GovernanceFilter<'a> {
         self.location.position = position;
         let mut result = self.registry.check_versioned_rules(entry, &self.location, self.rules);
         // The registry keeps one grant per stream, so one without an effect must not replace another.
-        if self.rules >= RuleVersion::Current
+        if self.rules >= RuleVersion::Fifth
             && let Some((id, grant)) = self.registry.find_executed_grant(entry, &self.location)
         {
             result = match find_stream(&id)? {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use ahash::AHashMap;
 use evidence::EvidenceFilter;
 use governance::{GovernanceFilter, RoleCache};
-use kiravale_types::governance::{EntryLocation, INITIAL_PROTOCOL, RuleVersion};
+use kiravale_types::governance::{EntryLocation, RuleVersion};
 use kiravale_types::merkle::Frontier;
 use kiravale_types::quota::QuotaMeter;
 use kiravale_types::{Block, BlockDraft, ChainState, Committee, Digest, Header, Height, Position};
@@ -105,9 +105,13 @@ impl BlockBuilder {
         index: &impl RequestIndex,
     ) -> io::Result<Option<Arc<ChainState>>> {
         let mut built = self.build_block(draft, index, RuleVersion::Current)?;
-        for rules in
-            [RuleVersion::Fourth, RuleVersion::Third, RuleVersion::Second, RuleVersion::First]
-        {
+        for rules in [
+            RuleVersion::Fifth,
+            RuleVersion::Fourth,
+            RuleVersion::Third,
+            RuleVersion::Second,
+            RuleVersion::First,
+        ] {
             let hash = built.as_ref().map(|(it, _)| it.block.hash);
             if draft.voted_hash.is_some() && draft.voted_hash != hash {
                 built = self.build_block(draft, index, rules)?;
@@ -135,7 +139,7 @@ impl BlockBuilder {
         let rules = parent.get_child_rules().min(max_rules);
         let protocol = match rules {
             RuleVersion::Current => parent.get_child_protocol(),
-            _ => INITIAL_PROTOCOL,
+            _ => rules.get_protocol(),
         };
         let mut registry = parent.registry.clone();
         if parent.header.height == Height(0) {

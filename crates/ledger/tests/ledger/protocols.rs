@@ -1,4 +1,4 @@
-//! The protocol of a block, and the rules that differ between protocols 4 and 5 (G8).
+//! The protocol of a block, and the rules that differ between protocols (G8).
 
 use std::sync::Arc;
 
@@ -21,7 +21,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::support::{CLIENT_COUNT, CONSORTIUM, build_draft, force_protocol, sign_record};
 
-const PROTOCOLS: [u16; 2] = [INITIAL_PROTOCOL, PROTOCOL_VERSION];
+const PROTOCOLS: [u16; 3] = [INITIAL_PROTOCOL, 5, PROTOCOL_VERSION];
 
 /// One validator builds each block, and another imports it.
 struct Chain {
@@ -124,6 +124,8 @@ fn a_ledger_keeps_the_protocol_of_its_first_block() {
         let state = chain.importer.get_chain_state();
         assert_eq!(state.registry.get_protocol_state().active, protocol);
         assert_eq!(state.get_child_protocol(), protocol);
+        assert_eq!(state.get_child_rules().get_protocol(), protocol);
+        assert_eq!(block.block.inputs.find_protocol(block.get_header()), Some(protocol));
     }
 }
 

@@ -62,7 +62,7 @@ fn source_that_imported_a_seal_ends_its_range_there() {
 /// Release 0.4.0 refuses any later version than 4, in byte 7 of the format file.
 #[test]
 fn format_file_states_the_protocol_of_the_blocks() {
-    for (protocol, expected_version) in [(INITIAL_PROTOCOL, 4), (PROTOCOL_VERSION, 5)] {
+    for (protocol, expected_version) in [(INITIAL_PROTOCOL, 4), (5, 5), (PROTOCOL_VERSION, 5)] {
         let mut test = TestLedger::new(0);
         let path = test.directory.path().to_owned();
         let empty_format = fs::read(path.join("format")).unwrap();

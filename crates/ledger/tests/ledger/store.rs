@@ -171,22 +171,26 @@ fn segments_do_not_depend_on_commit_grouping_and_keep_their_format() {
     assert_eq!(stream.len() as u64, ledger.get_reader().get_byte_count());
     assert_eq!(
         Digest::hash_bytes(&stream).to_string(),
-        "914975ebda4b5d2f174632bb5532d4f208652e518dd475fc21009498dacaabdc"
+        "6e11bb7bfc3a9be49b830644ffecfefab27947e4499c20a3e044ebc68654584d"
     );
 }
 
+/// Releases 0.4.0 and 0.5.0 wrote the streams with these digests.
 #[test]
-fn a_ledger_of_protocol_4_gets_the_segments_that_release_0_4_0_writes() {
-    let mut test = TestLedger::new(0);
-    let draft = build_draft(&test.ledger.get_chain_state(), &[sign_request_at(0)]);
-    let header = test.ledger.build(&draft).unwrap().unwrap().header;
-    let state = test.ledger.build(&force_protocol(draft, header, 4)).unwrap().unwrap();
-    test.ledger.commit(&certify_state(&state)).unwrap();
-    test.commit_blocks(19);
-    assert_eq!(
-        Digest::hash_bytes(&read_stream(test.directory.path())).to_string(),
-        "45530de693ca6c2aadce9708c719e21720236f647d6908de3a36b483ad92c9cb"
-    );
+fn a_ledger_of_an_earlier_protocol_gets_the_segments_that_its_release_writes() {
+    for (protocol, expected_digest) in [
+        (4, "45530de693ca6c2aadce9708c719e21720236f647d6908de3a36b483ad92c9cb"),
+        (5, "914975ebda4b5d2f174632bb5532d4f208652e518dd475fc21009498dacaabdc"),
+    ] {
+        let mut test = TestLedger::new(0);
+        let draft = build_draft(&test.ledger.get_chain_state(), &[sign_request_at(0)]);
+        let header = test.ledger.build(&draft).unwrap().unwrap().header;
+        let state = test.ledger.build(&force_protocol(draft, header, protocol)).unwrap().unwrap();
+        test.ledger.commit(&certify_state(&state)).unwrap();
+        test.commit_blocks(19);
+        let stream = read_stream(test.directory.path());
+        assert_eq!(Digest::hash_bytes(&stream).to_string(), expected_digest);
+    }
 }
 
 #[test]

@@ -152,7 +152,7 @@ impl EncryptionKeys {
         if let KeyHolder::Member(name) = holder {
             self.revoked_members.remove(name);
         }
-        if let Some(key) = key.filter(|_| rules >= RuleVersion::Current) {
+        if let Some(key) = key.filter(|_| rules >= RuleVersion::Fifth) {
             self.retire_key(key, now);
         }
     }
@@ -161,7 +161,7 @@ impl EncryptionKeys {
     /// registered. The daily count stays, because clients apply entries by the rules of protocol 4.
     pub fn revoke_key(&mut self, name: String, now: Timestamp, rules: RuleVersion) {
         let key = self.find_current_key(&KeyHolder::Member(name.clone()));
-        if let Some(key) = key.filter(|_| rules >= RuleVersion::Current) {
+        if let Some(key) = key.filter(|_| rules >= RuleVersion::Fifth) {
             self.revoked_members.insert(name);
             self.retire_key(key, now);
         }

@@ -22,7 +22,7 @@ use crate::{PublicKey, Timestamp};
 pub const INITIAL_PROTOCOL: u16 = 4;
 /// The validator protocol of this binary: its links, messages and block rules. Tests of upgrades build
 /// a second binary with `KIRAVALE_NEXT_PROTOCOL` set.
-pub const PROTOCOL_VERSION: u16 = 5 + option_env!("KIRAVALE_NEXT_PROTOCOL").is_some() as u16;
+pub const PROTOCOL_VERSION: u16 = 6 + option_env!("KIRAVALE_NEXT_PROTOCOL").is_some() as u16;
 /// Bounds the entries that a faulty validator can record.
 const STAGING_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -4,7 +4,8 @@
 use super::member_names::list_ambiguous_names;
 use super::rules::{is_own_action, require};
 use super::{
-    EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, INITIAL_PROTOCOL, Registry,
+    EntryLocation, GovernanceAction, GovernanceEntry, GovernanceError, INITIAL_PROTOCOL,
+    PROTOCOL_VERSION, Registry,
 };
 use crate::Request;
 use crate::stream::{StreamGrant, StreamId};
@@ -25,14 +26,30 @@ pub enum RuleVersion {
     /// Validator protocol 4: a reassignment can have no effect, a quota that equals the default is
     /// dropped, a member's name can be ambiguous, and a trade id can be any text.
     Fourth,
-    /// The rules from validator protocol 5 on (G8).
+    /// Validator protocol 5 (G8).
+    Fifth,
+    /// The rules from validator protocol 6 on (G8).
     Current,
 }
 
 impl RuleVersion {
     /// Returns the rules of the new blocks of `protocol`, which is at least [`INITIAL_PROTOCOL`].
     pub fn from_protocol(protocol: u16) -> Self {
-        if protocol > INITIAL_PROTOCOL { Self::Current } else { Self::Fourth }
+        match protocol {
+            ..=INITIAL_PROTOCOL => Self::Fourth,
+            5 => Self::Fifth,
+            _ => Self::Current,
+        }
+    }
+
+    /// Returns the protocol that the header of a block with these rules names. A ledger has at least
+    /// [`INITIAL_PROTOCOL`].
+    pub fn get_protocol(self) -> u16 {
+        match self {
+            Self::First | Self::Second | Self::Third | Self::Fourth => INITIAL_PROTOCOL,
+            Self::Fifth => 5,
+            Self::Current => PROTOCOL_VERSION,
+        }
     }
 }
 
@@ -47,7 +64,7 @@ impl Registry {
         if rules != RuleVersion::First {
             self.check_provability(request, rules)?;
         }
-        if rules >= RuleVersion::Current {
+        if rules >= RuleVersion::Fifth {
             self.check_added_name(request, location)?;
         }
         let find_signer = || self.find_governing_member(&request.get_client());
