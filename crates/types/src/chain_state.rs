@@ -298,6 +298,23 @@ impl ChainState {
         )
     }
 
+    /// Returns the sequencer that the last abort blames, for a validator in `epoch`, whose handover
+    /// may not have committed. It returns `None` if this state does not show that sequencer.
+    pub fn find_aborted_sequencer(&self, epoch: Epoch) -> Option<ValidatorIndex> {
+        if let Mode::Optimistic { sequencer } = self.mode
+            && epoch == self.epoch.next()
+        {
+            return Some(sequencer);
+        }
+        // The handover raised the culprit's backoff at the same time as the ledger's.
+        let records = (0..).map(ValidatorIndex).zip(&self.validators);
+        let mut culprits =
+            records.filter(|(_, it)| it.abort_backoff.raised_at == self.abort_backoff.raised_at);
+        let (culprit, _) = culprits.next()?;
+        let is_known = epoch == self.epoch && culprits.next().is_none();
+        (is_known && self.last_abort?.is_caused_by_sequencer()).then_some(culprit)
+    }
+
     /// Returns whether a validator is flagged, or has rejoined in this epoch.
     pub fn has_flag_or_rejoin(&self) -> bool {
         self.validators.iter().any(|record| {
@@ -462,3 +479,6 @@ impl Backoff {
         *self = Self { level: (self.get_level(now) + 1).min(MAX_BACKOFF_LEVEL), raised_at: now };
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -192,6 +192,14 @@ impl AbortCertificate {
     }
 }
 
+impl AbortCause {
+    /// Returns whether it blames the sequencer of the aborted epoch, which it does not name.
+    pub fn is_caused_by_sequencer(self) -> bool {
+        use ComplaintCause::{BatchDelayed, NoProgress, SequencerSilent};
+        matches!(self, Self::Complaints(SequencerSilent | NoProgress | BatchDelayed))
+    }
+}
+
 impl std::fmt::Display for AbortCause {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match *self {
