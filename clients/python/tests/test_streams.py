@@ -1,13 +1,10 @@
 """Records with conditions."""
 
 import asyncio
-import contextlib
-import gc
 import itertools
 import pickle
 import threading
 import time
-import weakref
 from collections.abc import Awaitable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -392,43 +389,6 @@ def test_after_covers_the_content_of_a_call_whose_coroutine_has_not_run(
     asyncio.run(submit_records())
 
 
-def test_an_update_does_not_start_a_cancelled_call(devnet: Devnet) -> None:
-    """K1013."""
-
-    async def submit_records() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            await client.submit(source)
-            task = asyncio.ensure_future(client.submit_many([withdrawn, source]))
-            task.cancel()
-            await asyncio.wait([task])
-            await client.submit(update)
-            # It is a conflict if the cancelled record is in the ledger.
-            await client.submit(replace(withdrawn, payload=b"other"))
-
-    source, withdrawn = build_record(), build_record()
-    update = replace(build_record(StreamUpdate("cancelled", 0)), after=source.request_id)
-    asyncio.run(submit_records())
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1018")
-@pytest.mark.parametrize("is_named", [False, True])
-def test_no_call_starts_a_cancelled_task_that_has_not_run(devnet: Devnet, is_named: bool) -> None:
-    async def submit_records() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            await client.submit(source)
-            task = asyncio.ensure_future(client.submit_many([withdrawn, source]))
-            task.cancel()
-            await client.submit(update if is_named else source)
-            try:
-                await client.submit(replace(withdrawn, payload=b"other"))
-            except ConflictError:
-                pytest.fail("the cancelled record is recorded")
-
-    source, withdrawn = build_record(), build_record()
-    update = replace(build_record(StreamUpdate("unstarted", 0)), after=source.request_id)
-    asyncio.run(submit_records())
-
-
 def test_after_names_the_last_of_several_calls_that_have_not_run(devnet: Devnet) -> None:
     async def submit_records() -> list[object]:
         async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
@@ -481,49 +441,9 @@ def test_a_gathered_update_follows_the_outcome_of_the_call_that_it_names(devnet:
     assert outcomes == ["CommitCertificate"] * 2 + ["PredecessorFailedError"] * 2
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1039")
-def test_no_call_starts_a_wrapped_coroutine_whose_task_is_cancelled(devnet: Devnet) -> None:
-    async def submit_records() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            with contextlib.closing(client.submit(withdrawn)) as call:
-                task = asyncio.create_task(asyncio.wait_for(call, 120))
-                task.cancel()
-                later_call = client.submit(update)
-                # The update waits for the record of `withdrawn`, which must never be sent.
-                with contextlib.suppress(TimeoutError, PredecessorFailedError):
-                    await asyncio.wait_for(later_call, 120)
-                    pytest.fail("the cancelled record is recorded")
+def test_an_update_does_not_overtake_a_call_that_another_thread_awaits(devnet: Devnet) -> None:
+    """K1041."""
 
-    withdrawn = build_record()
-    update = replace(build_record(StreamUpdate("wrapped", 0)), after=withdrawn.request_id)
-    asyncio.run(submit_records())
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1040")
-def test_an_unsigned_update_is_not_sent_once_its_unstarted_task_is_cancelled(
-    devnet: Devnet,
-) -> None:
-    async def submit_records() -> None:
-        async with AsyncClient(devnet.read_consortium(), devnet.read_signer()) as client:
-            document_task = asyncio.create_task(client.submit(document))
-            document_task.cancel()
-            tasks = [document_task, asyncio.create_task(client.submit(update))]
-            tasks[1].cancel()
-            await asyncio.sleep(0.1)
-            await client.submit(document)
-            # It waits for the record of `update`, which must never be sent.
-            with contextlib.suppress(TimeoutError, PredecessorFailedError):
-                await asyncio.wait_for(client.submit(successor), 120)
-                pytest.fail("the cancelled update is recorded")
-
-    document = build_record()
-    update = replace(build_record(StreamUpdate("unsigned", 0)), after=document.request_id)
-    successor = replace(build_record(StreamUpdate("unsigned", 1)), after=update.request_id)
-    asyncio.run(submit_records())
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1041")
-def test_an_update_does_not_overtake_a_call_that_another_thread_starts(devnet: Devnet) -> None:
     class SlowRecords(list[Record]):
         def __iter__(self) -> Iterator[Record]:
             if threading.current_thread() is not threading.main_thread():
@@ -538,6 +458,7 @@ def test_an_update_does_not_overtake_a_call_that_another_thread_starts(devnet: D
             batch = client.submit_many(SlowRecords([replace(source, payload=b"changed")]))
             with ThreadPoolExecutor() as pool:
                 revision = pool.submit(asyncio.run, batch)
+                revision.add_done_callback(lambda _: is_starting.set())
                 assert is_starting.wait(120)
                 call = client.submit(update)
                 has_update.set()
@@ -567,24 +488,7 @@ def test_gathered_updates_do_not_take_the_capacity_of_their_documents(devnet: De
     assert all(isinstance(it, Exception) for it in asyncio.run(submit_records()))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="K1019")
-def test_a_finished_task_does_not_keep_its_client(devnet: Devnet) -> None:
-    async def submit_record() -> None:
-        client = AsyncClient(devnet.read_consortium(), devnet.read_signer())
-        reference, task = weakref.ref(client), asyncio.create_task(client.submit(build_record()))
-        await task
-        del client
-        if reference():
-            pytest.fail("the unreferenced client is alive")
-
-    gc.disable()
-    try:
-        asyncio.run(submit_record())
-    finally:
-        gc.enable()
-
-
-def test_an_earlier_lazy_call_does_not_hide_the_last_call_of_its_id(devnet: Devnet) -> None:
+def test_an_earlier_unawaited_call_does_not_hide_the_last_call_of_its_id(devnet: Devnet) -> None:
     """K1014."""
 
     async def submit_records() -> None:

@@ -61,7 +61,7 @@ class Session:
         self.consortium = check_type("consortium", consortium, Consortium)
         self.signer = check_type("signer", signer, Signer)
         config = ClientConfig() if config is None else check_type("config", config, ClientConfig)
-        self.is_ordered, self._on_evidence = config.is_ordered, config.on_evidence
+        self._on_evidence = config.on_evidence
         #: Only its message passes through the core, so this supplies its cause.
         self.last_signer_error: SignerError | None = None
         history, seed, replica = consortium.get_history(), signer._seed, config.replica

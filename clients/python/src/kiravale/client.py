@@ -1,16 +1,13 @@
 """The asynchronous client."""
 
 import asyncio
-import contextlib
-import inspect
 import itertools
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from datetime import datetime
-from typing import Any, Self, TypeVar
+from typing import Any, Never, Self, TypeVar
 from uuid import UUID
-from weakref import WeakKeyDictionary, WeakValueDictionary
+from weakref import WeakValueDictionary
 
-from kiravale._arguments import check_iterable
 from kiravale._callbacks import CallbackRunner
 from kiravale._dispatcher import Dispatcher
 from kiravale._native import EventRoute
@@ -35,6 +32,9 @@ _YIELD_INTERVAL = 64
 class AsyncClient:
     """Submits and reads with one key. It verifies everything that it returns.
 
+    A submission starts at its call, and may then commit even if its coroutine never runs. The
+    coroutine returns the result, or raises any error.
+
     Several event loops may use it, with a signing callback only one at a time.
     A forked process must create its own client.
     """
@@ -47,9 +47,6 @@ class AsyncClient:
         mailbox = self._session.callback_mailbox
         self._callback_runner = CallbackRunner(self._session, mailbox) if mailbox else None
         self._submission_numbers = itertools.count(1)
-        #: The coroutine of the last call of each id without streams, and what starts that call.
-        self._lazy_calls = WeakValueDictionary[UUID, Coroutine[Any, Any, Any]]()
-        self._lazy_starts = WeakKeyDictionary[Coroutine[Any, Any, Any], Callable[[], object]]()
 
     async def __aenter__(self) -> Self:
         return self
@@ -68,15 +65,13 @@ class AsyncClient:
         Without a quorum neither can be proven, so set a timeout. Cancelling does not withdraw the
         request: submit the same record again to learn its outcome.
         """
-        return self._schedule_submission(
-            lambda _: self._start_operation(self._session.submit(record)), [record]
-        )
+        return _defer_error(lambda: self._run_operation(self._session.submit(record)))
 
     def start_submission(
         self, record: Record
     ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         """Signs and queues `record`. It waits while `max_pending_requests` are pending."""
-        return self._schedule_submission(lambda _: self._queue_record(record), [record])
+        return _defer_error(lambda: self._queue_record(record))
 
     def submit_many(
         self, records: Iterable[Record]
@@ -86,10 +81,7 @@ class AsyncClient:
         Each stream update builds on the preceding update of its stream in `records`. It raises the
         first failure. Submitting the same records again is safe.
         """
-        return self._schedule_submission(
-            lambda it: self._start_operation(self._session.submit_many(it)),
-            records,
-        )
+        return _defer_error(lambda: self._run_operation(self._session.submit_many(records)))
 
     def get_failed_request_ids(self) -> list[UUID]:
         """In ordered mode, returns the ids to submit again, in order, before any new record."""
@@ -191,59 +183,9 @@ class AsyncClient:
         """Submits to f + 1 validators other than the accused. Returns whether any finds it new."""
         return await self._run_operation(self._session.submit_evidence(evidence))
 
-    def _schedule_submission(
-        self,
-        start_call: Callable[[Iterable[Record]], Callable[[], Awaitable[T]]],
-        records: Iterable[Record],
-    ) -> Coroutine[Any, Any, T]:
-        """`start_call` takes `records`, and returns a function that waits for the result."""
-        wait_for_result: Callable[[], Awaitable[T]] | None = None
-
-        def start_once() -> Callable[[], Awaitable[T]]:
-            nonlocal wait_for_result
-            wait_for_result = wait_for_result or start_call(records)
-            return wait_for_result
-
-        async def run_call() -> T:
-            return await start_once()()
-
-        async def raise_error(error: Exception) -> T:
-            raise error
-
-        try:
-            # Event loops start coroutines in any order, so an ordered call starts before its own.
-            # So does one that may update a stream, which the `after` of a later call can name.
-            is_eager = self._session.is_ordered or not isinstance(records, Collection)
-            if not isinstance(records, Collection):
-                records = check_iterable("records", records)
-            valid_records = [it for it in records if isinstance(it, Record)]
-            request_ids = [it.request_id for it in valid_records if isinstance(it.request_id, UUID)]
-            self._start_lazy_calls(request_ids + [it.after for it in valid_records if it.streams])
-            if is_eager or any(it.streams for it in valid_records):
-                start_once()
-                return run_call()
-        except Exception as error:
-            return raise_error(error)
-        coroutine = run_call()
-        self._lazy_starts[coroutine] = start_once
-        self._lazy_calls.update(dict.fromkeys(request_ids, coroutine))
-        return coroutine
-
-    def _start_lazy_calls(self, request_ids: Iterable[object]) -> None:
-        """Starts the earlier calls of `request_ids`, unless they were cancelled.
-
-        The calls of one id must start in their order, and before an update that names that id.
-        """
-        for request_id in request_ids:
-            call = self._lazy_calls.pop(request_id, None) if isinstance(request_id, UUID) else None
-            if call and inspect.getcoroutinestate(call) == inspect.CORO_CREATED:
-                # The coroutine of that call raises the same error.
-                with contextlib.suppress(Exception):
-                    self._lazy_starts[call]()
-
     def _queue_record(
         self, record: Record
-    ) -> Callable[[], Awaitable[asyncio.Future[CommitCertificate]]]:
+    ) -> Coroutine[Any, Any, asyncio.Future[CommitCertificate]]:
         self._attach_callbacks()
         (encoded_record,), route = self._session.encode_records([record]), EventRoute()
         call, is_queued = self._session.native.start_submission(encoded_record, route)
@@ -254,15 +196,17 @@ class AsyncClient:
                 await asyncio.sleep(0)
             return outcome
 
-        return wait_until_queued
+        return wait_until_queued()
 
-    def _start_operation(self, operation: Operation[T]) -> Callable[[], Awaitable[T]]:
+    def _run_operation(self, operation: Operation[T]) -> Coroutine[Any, Any, T]:
+        """Starts `operation` at once. The returned coroutine may run on any event loop."""
         self._attach_callbacks()
         call = operation.start_call(route := EventRoute())
-        return lambda: self._get_dispatcher().wait_for_result(operation, call, route)
 
-    def _run_operation(self, operation: Operation[T]) -> Awaitable[T]:
-        return self._start_operation(operation)()
+        async def wait_for_result() -> T:
+            return await self._get_dispatcher().wait_for_result(operation, call, route)
+
+        return wait_for_result()
 
     def _attach_callbacks(self) -> None:
         """It precedes the start of a call, so that nothing is submitted if it raises."""
@@ -280,3 +224,19 @@ class AsyncClient:
             return dispatcher
         self._dispatchers[loop] = dispatcher = Dispatcher(self._session, loop)
         return dispatcher
+
+
+def _defer_error(start_call: Callable[[], Coroutine[Any, Any, T]]) -> Coroutine[Any, Any, T]:
+    """An error that a call raised itself would abandon the other arguments of a `gather`."""
+    try:
+        return start_call()
+    except Exception as error:
+        return _raise_error(error)
+
+
+async def _raise_error(error: Exception) -> Never:
+    try:
+        raise error
+    finally:
+        # Its traceback would form a cycle, and keep the client open.
+        del error
