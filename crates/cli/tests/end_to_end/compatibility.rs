@@ -20,8 +20,11 @@ pub const FIRST_RELEASE: &str = "0.1.0";
 pub const SECOND_RELEASE: &str = "0.2.0";
 pub const THIRD_RELEASE: &str = "0.3.0";
 pub const FOURTH_RELEASE: &str = "0.4.0";
-const GENESIS: &str = "--genesis cluster/genesis.json";
-const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
+pub const FIFTH_RELEASE: &str = "0.5.0";
+/// The cluster of the fourth release, after the fifth has activated protocol 5 on it.
+const ACTIVATED_FIFTH_RELEASE: &str = "0.5.0-activated";
+pub const GENESIS: &str = "--genesis cluster/genesis.json";
+pub const SUBMIT: &str = "submit --kind payment_release --trade-id LC-1 --payload paid";
 /// Submitted by two keys of one member. The first release recorded it for each.
 const REQUEST_ID: &str = "eb6305c9-1f7f-49de-aed0-16487c27b42d";
 
@@ -34,7 +37,7 @@ pub fn extract_fixture(workspace: &Workspace, release: &str, members: &[&str]) {
 }
 
 /// The cluster gets other ports if the fixture's are in use.
-fn open_cluster(workspace: &Workspace, release: &str) -> Result<LocalCluster> {
+pub fn open_cluster(workspace: &Workspace, release: &str) -> Result<LocalCluster> {
     extract_fixture(workspace, release, &[]);
     LocalCluster::new(
         ClusterDirectory::open(&workspace.get_path("cluster"))?,
@@ -50,7 +53,7 @@ fn list_certificates(workspace: &Workspace) -> Vec<String> {
     names
 }
 
-fn add_connection(arguments: &str, key_name: &str) -> String {
+pub fn add_connection(arguments: &str, key_name: &str) -> String {
     format!("{arguments} {GENESIS} --key cluster/keys/{key_name}.key")
 }
 
@@ -70,7 +73,10 @@ fn assert_uncommitted_votes(cluster: &LocalCluster) -> Result<()> {
     Ok(())
 }
 
-async fn assert_certified_positions(workspace: &Workspace, cluster: &LocalCluster) -> Result<()> {
+pub async fn assert_certified_positions(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+) -> Result<()> {
     let client = cluster.create_client(cluster.get_directory().get_monitor_key())?;
     for name in list_certificates(workspace) {
         let CommitCertificate { entry, .. } = serde_json::from_str(&workspace.read_file(&name))?;
@@ -83,7 +89,7 @@ async fn assert_certified_positions(workspace: &Workspace, cluster: &LocalCluste
     Ok(())
 }
 
-fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
+pub fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
     let validators = VALIDATORS.into_iter().filter(|&validator| {
         let log_path = cluster.get_directory().get_log_path(validator);
         fs::read_to_string(log_path).unwrap().contains("phase=Rejoining")
@@ -93,7 +99,7 @@ fn list_rejoined_validators(cluster: &LocalCluster) -> Vec<u16> {
 
 #[test]
 fn released_certificates_evidence_archive_and_ledgers_verify_offline() {
-    [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, FOURTH_RELEASE]
+    [FIRST_RELEASE, SECOND_RELEASE, THIRD_RELEASE, FOURTH_RELEASE, FIFTH_RELEASE]
         .into_iter()
         .for_each(verify_files_offline);
 }
@@ -112,8 +118,8 @@ fn verify_files_offline(release: &str) {
     );
     let offense = workspace.run_json_command(&format!("verify evidence.json {GENESIS}"));
     assert_eq!(offense["member"], "member-2");
-    // The validator was killed, and only the fourth release's format shows that.
-    let option = if release == FOURTH_RELEASE { " --accept-prefix" } else { "" };
+    // The validator was killed, and the formats from the fourth release on show that.
+    let option = if release >= FOURTH_RELEASE { " --accept-prefix" } else { "" };
     for path in ["ledger.archive", "backup", &format!("cluster/validator-0{option}")] {
         workspace.run_command(&format!("audit verify {path} {GENESIS}"));
     }
@@ -125,6 +131,12 @@ async fn released_validators_that_were_killed_under_load_resume_without_loss() -
     resume_cluster(SECOND_RELEASE).await?;
     resume_cluster(THIRD_RELEASE).await?;
     resume_cluster(FOURTH_RELEASE).await
+}
+
+#[tokio::test]
+async fn validators_of_protocol_5_that_were_killed_under_load_resume_without_loss() -> Result<()> {
+    resume_cluster(FIFTH_RELEASE).await?;
+    resume_cluster(ACTIVATED_FIFTH_RELEASE).await
 }
 
 async fn resume_cluster(release: &str) -> Result<()> {
@@ -166,19 +178,24 @@ async fn resume_cluster(release: &str) -> Result<()> {
     assert_eq!(Vec::from_iter(trade_ids), [trade_id]);
 
     cluster.wait_for_mode(ModeKind::Optimistic, TIMEOUT).await?;
-    activate_own_protocol(&workspace, &cluster).await?;
+    let protocol = if release < FIFTH_RELEASE { INITIAL_PROTOCOL } else { 5 };
+    activate_own_protocol(&workspace, &cluster, protocol).await?;
     assert_certified_positions(&workspace, &cluster).await?;
     assert_eq!(list_rejoined_validators(&cluster), [0; 0]);
     Ok(cluster.check_processes()?)
 }
 
-/// The validators run a later protocol than their ledger has, so a quorum's approval activates it.
-async fn activate_own_protocol(workspace: &Workspace, cluster: &LocalCluster) -> Result<()> {
+/// The validators run a later protocol than `ledger_protocol`, so a quorum's approval activates it.
+pub async fn activate_own_protocol(
+    workspace: &Workspace,
+    cluster: &LocalCluster,
+    ledger_protocol: u16,
+) -> Result<()> {
     let run_governance = |member: usize, arguments: &str| {
         let key_name = format!("governance-{member}");
         workspace.run_json_command(&add_connection(&format!("governance {arguments}"), &key_name))
     };
-    assert_eq!(run_governance(0, "list")["protocol"]["active"], INITIAL_PROTOCOL);
+    assert_eq!(run_governance(0, "list")["protocol"]["active"], ledger_protocol);
     let proposal = run_governance(0, &format!("propose activate-protocol {PROTOCOL_VERSION}"));
     for member in [1, 3] {
         run_governance(member, &format!("approve {}", proposal["proposal"].as_str().unwrap()));
@@ -194,7 +211,8 @@ async fn released_backup_restores_and_can_be_extended() -> Result<()> {
     restore_and_extend_backup(FIRST_RELEASE, 11).await?;
     restore_and_extend_backup(SECOND_RELEASE, 24).await?;
     restore_and_extend_backup(THIRD_RELEASE, 24).await?;
-    restore_and_extend_backup(FOURTH_RELEASE, 39).await
+    restore_and_extend_backup(FOURTH_RELEASE, 39).await?;
+    restore_and_extend_backup(FIFTH_RELEASE, 44).await
 }
 
 async fn restore_and_extend_backup(release: &str, entry_count: u64) -> Result<()> {
@@ -289,8 +307,12 @@ fn released_history_with_set_changes_replays() {
 
 #[test]
 fn released_history_with_streams_and_quotas_replays() {
+    [FOURTH_RELEASE, FIFTH_RELEASE].into_iter().for_each(replay_stream_history);
+}
+
+fn replay_stream_history(release: &str) {
     let workspace = Workspace::new();
-    extract_fixture(&workspace, FOURTH_RELEASE, &[]);
+    extract_fixture(&workspace, release, &[]);
     let proof = workspace.run_json_command(&format!("verify stream-proof.json {GENESIS}"));
     assert_eq!(proof["version"], 3, "{proof}");
     let read_entries = |path: &str| {
@@ -298,12 +320,34 @@ fn released_history_with_streams_and_quotas_replays() {
         timelines.map(|arguments| workspace.run_command(&arguments))
     };
     for name in ["backup", "data"] {
-        // A restore applies the rules of protocol 4 to every block.
+        // A restore applies the rules of that release's protocol to every block.
         workspace.run_command(&format!(
             "restore --backup later/{name} --data-directory new-{name} --key later/data/validator.key"
         ));
         assert_eq!(read_entries(&format!("new-{name}")), read_entries("later/data"));
     }
+}
+
+#[test]
+fn released_encrypted_records_disclosure_and_pending_reassignment_verify() {
+    let workspace = Workspace::new();
+    extract_fixture(&workspace, FIFTH_RELEASE, &[]);
+    let verify_file =
+        |arguments: &str| workspace.run_json_command(&format!("verify {arguments} {GENESIS}"));
+    for (record_name, key_name, expected_state) in [
+        ("retired", "retired", "decrypted"),
+        ("current", "current", "decrypted"),
+        ("current", "retired", "encrypted"),
+    ] {
+        let output = verify_file(&format!(
+            "certificates/encrypted-{record_name}.json --encryption-key cluster/keys/{key_name}.pem"
+        ));
+        assert_eq!(output["encryption"], expected_state, "{output}");
+    }
+    assert_contains(&workspace.run_command(&format!("verify disclosure.json {GENESIS}")), "paid");
+    let proof = verify_file("pending-stream-proof.json");
+    assert_eq!(proof["version"], 1, "{proof}");
+    assert_contains(&proof["writers"].to_string(), "member-2");
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ mod local_cluster;
 mod member_workflow;
 mod migration;
 mod planned_stops;
+mod released_bft_logs;
 mod second_process;
 mod set_changes;
 mod setup_files;

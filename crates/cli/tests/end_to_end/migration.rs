@@ -14,7 +14,7 @@ use kiravale_types::key_file::read_key_file;
 
 use crate::backup::read_files;
 use crate::compatibility::{
-    FIRST_RELEASE, FOURTH_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture,
+    FIFTH_RELEASE, FIRST_RELEASE, FOURTH_RELEASE, SECOND_RELEASE, THIRD_RELEASE, extract_fixture,
 };
 use crate::support::Workspace;
 
@@ -34,6 +34,11 @@ fn format_3_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()
 fn format_4_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
     // `later/data` has a rotated key, so its MACs have a storage secret that `open_ledger` lacks.
     compare_checkpoints_with_rebuild(FOURTH_RELEASE, "later/cluster/validator-2")
+}
+
+#[test]
+fn format_5_checkpoint_loads_as_the_state_that_a_rebuild_computes() -> Result<()> {
+    compare_checkpoints_with_rebuild(FIFTH_RELEASE, "later/cluster/validator-2")
 }
 
 fn compare_checkpoints_with_rebuild(release: &str, founder_path: &str) -> Result<()> {
