@@ -14,7 +14,7 @@ import jsonschema
 import yaml
 
 from system_tests.consortium import find_port_prefix
-from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet
+from system_tests.support import REPOSITORY, TIMEOUT_S, Devnet
 
 OPENAPI = yaml.safe_load((REPOSITORY / "docs/gateway-openapi.yaml").read_text())
 TOKEN = "read-write-0123456789"
@@ -127,7 +127,7 @@ class Gateway(Endpoint):
     def start_process(self) -> None:
         options = [f"--listen-address=127.0.0.1:{self.port}", "--token-file=gateway-tokens"]
         self.process = subprocess.Popen(
-            [EXECUTABLE, "gateway", *options, *self.options],
+            [self.devnet.executable, "gateway", *options, *self.options],
             cwd=self.devnet.working_directory,
             env=self.devnet.environment,
             stdout=subprocess.PIPE,

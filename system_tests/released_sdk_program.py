@@ -1,4 +1,4 @@
-"""A program for the Python SDK of release 0.4.0. Its argument is the name of a new stream."""
+"""A program for the Python SDK of release 0.5.0. Its argument is the name of a new stream."""
 
 import os
 import sys

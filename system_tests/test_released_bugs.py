@@ -1,4 +1,4 @@
-"""Open bugs that need a request, a ledger or a validator of release 0.4.0."""
+"""Bugs that need a ledger or a validator of an earlier release."""
 
 import signal
 import subprocess
@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from uuid import uuid4
 
 import pytest
 
@@ -16,24 +15,21 @@ from system_tests import test_released_upgrade
 from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.faulty_api import delay_requests
 from system_tests.gateway import Gateway
-from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
+from system_tests.support import EXECUTABLE, REPOSITORY, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_confidentiality import SUBMIT, export_rows, register_key
 from system_tests.test_encryption_keys import read_state
 from system_tests.test_upgrade import SIGNALING_WRAPPER
 
 released_executable = test_released_upgrade.released_executable
-FAILURE_CODE, REJECTION_CODE = 1, 5
 
 
 @pytest.fixture
-def protocol_4_devnet(tmp_path: Path, released_executable: Path) -> Iterator[Devnet]:
-    """Release 0.4.0 creates the ledger. The validators and commands are of this build."""
-    released, devnet = Devnet(tmp_path, released_executable), Devnet(tmp_path)
-    with released.start_command("Press Ctrl-C", "devnet", "--validators=4"):
-        released.submit_record("LC-1", "x")
-    with ExitStack() as stack:
-        for validator in range(4):
-            stack.enter_context(devnet.run_validator(validator))
+def protocol_4_devnet(tmp_path: Path) -> Iterator[Devnet]:
+    """Release 0.4.0 has written the ledger. The validators and commands are of this build."""
+    devnet = Devnet(tmp_path)
+    fixture = REPOSITORY / "crates/cli/tests/fixtures/0.4.0.tar.gz"
+    devnet.run_script(f"tar -xpf {fixture} --no-same-owner cluster; mv cluster {devnet.path}")
+    with devnet.start_command("Press Ctrl-C", "devnet"):
         assert devnet.run_json_command("governance", "list")["protocol"]["active"] == 4
         yield devnet
 
@@ -47,29 +43,6 @@ def run_command_unchecked(devnet: Devnet, *arguments: str) -> subprocess.Complet
         text=True,
         timeout=TIMEOUT_S,
     )
-
-
-@mark_open_bug("K680")
-def test_another_plaintext_under_an_untagged_rejection_is_a_conflict(
-    released_executable: Path, new_devnet: Devnet
-) -> None:
-    devnet = new_devnet
-    sender_key, _ = register_key(devnet, 0), register_key(devnet, 1)
-    update = (*SUBMIT, "--stream=once", "--expected-version=0", "--recipients=member-1", sender_key)
-    devnet.run_json_command(*update, "--payload=first")
-    rejected = (*update, f"--request-id={uuid4()}")
-    released = Devnet(devnet.working_directory, released_executable)
-    for sender in [released, devnet]:
-        sender.run_failing_command(*rejected, "--payload=paid", expected_code=REJECTION_CODE)
-    conflict = devnet.run_failing_command(*rejected, "--payload=longer", expected_code=FAILURE_CODE)
-    assert "with other content" in conflict
-
-    result = run_command_unchecked(devnet, *rejected, "--payload=owed")
-    require_promise(
-        result.returncode != REJECTION_CODE,
-        f"the payload `owed` got the rejection of the payload `paid`: {result.stderr}",
-    )
-    assert (result.returncode, result.stderr) == (FAILURE_CODE, conflict)
 
 
 @mark_open_bug("K864")
@@ -117,8 +90,7 @@ def test_a_copy_that_arrives_after_a_replacement_is_not_recorded_under_protocol_
     )
 
 
-@mark_open_bug("K820")
-def test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_binary(
+def test_a_signal_does_not_end_release_0_5_0_while_it_executes_the_activated_binary(
     tmp_path: Path, released_executable: Path
 ) -> None:
     devnet, wrapper_path = Devnet(tmp_path, released_executable), tmp_path / "wrapper"
@@ -135,7 +107,7 @@ def test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_bin
             processes.append(stack.enter_context(subprocess.Popen(command)))
             stack.callback(processes[-1].kill)
         devnet.wait_until_voting(0)
-        devnet.pass_proposal("propose activate-protocol 5", [0, 1, 2])
+        devnet.pass_proposal("propose activate-protocol 6", [0, 1, 2])
         for option in options:
             devnet.run_command("kiravale", "upgrade", "stage", str(wrapper_path), option)
 
@@ -145,12 +117,10 @@ def test_a_signal_does_not_end_release_0_4_0_while_it_executes_the_activated_bin
 
         # The first validator to leave may be the only one that has learned the activating seal.
         process = wait_until(lambda: next(filter(has_left_release, processes), None))
-        require_promise(process.returncode != -signal.SIGHUP, "SIGHUP has ended the validator")
-        assert process.returncode is None
+        assert process.returncode is None, "SIGHUP has ended the validator"
 
 
-@mark_open_bug("K1033")
-def test_a_second_upgrade_keeps_the_vote_log_that_release_0_4_0_has_created(
+def test_a_second_upgrade_keeps_the_vote_log_that_release_0_5_0_has_created(
     tmp_path: Path, released_executable: Path
 ) -> None:
     released, devnet = Devnet(tmp_path, released_executable), Devnet(tmp_path)
@@ -165,4 +135,4 @@ def test_a_second_upgrade_keeps_the_vote_log_that_release_0_4_0_has_created(
             for validator in range(4):
                 stack.enter_context(release.run_validator(validator))
             release.require_vote(3)
-    require_promise(not list(log_path.glob("*.damaged")), "the current vote log was set aside")
+    assert not list(log_path.glob("*.damaged")), "the current vote log was set aside"

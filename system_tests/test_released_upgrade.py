@@ -1,6 +1,6 @@
-"""The upgrade from the real binary of release 0.4.0, and that release's clients.
+"""The upgrade from the real binary of release 0.5.0, and that release's clients.
 
-`KIRAVALE_RELEASED_EXECUTABLE` names a `kiravale` of commit 7e72eb0a, and `KIRAVALE_RELEASED_PYTHON`
+`KIRAVALE_RELEASED_EXECUTABLE` names a `kiravale` of commit a57658c5, and `KIRAVALE_RELEASED_PYTHON`
 an interpreter with that commit's SDK. A test is skipped if its variable is not set.
 """
 
@@ -14,10 +14,11 @@ from typing import Any
 
 import pytest
 
+from system_tests.gateway import Gateway
 from system_tests.support import EXECUTABLE, TIMEOUT_S, Devnet, wait_until
 from system_tests.test_directory_outages import read_files
 from system_tests.test_set_changes import reserve_address
-from system_tests.upgrade_cluster import MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
+from system_tests.upgrade_cluster import FAULTY, MEMBERS, NEXT_EXECUTABLE, QUORUM, Cluster
 
 RELEASED_PYTHON = os.getenv("KIRAVALE_RELEASED_PYTHON")
 SDK_PROGRAM = Path(__file__).with_name("released_sdk_program.py")
@@ -37,14 +38,14 @@ def released_executable(tmp_path: Path) -> Path:
     path.symlink_to(Path(target).resolve())
     assert subprocess.check_output([path, "--version"], text=True).split()[:2] == [
         "kiravale",
-        "0.4.0",
+        "0.5.0",
     ]
     return path
 
 
 @pytest.fixture
 def cluster(tmp_path: Path, released_executable: Path) -> Iterator[Cluster]:
-    """Its `kiravale` command stays that of release 0.4.0."""
+    """Its `kiravale` command stays that of release 0.5.0."""
     with ExitStack() as stack:
         yield Cluster(tmp_path, stack, released_executable)
 
@@ -100,22 +101,24 @@ def submit_update(devnet: Devnet, options: str, member: int = 0, expected_code: 
     return devnet.run_command(*arguments, expected_code=expected_code)
 
 
-def record_protocol_4_history(cluster: Cluster) -> None:
-    """The reassignments are completed, pending, and of a stream without a record."""
+def record_protocol_5_history(cluster: Cluster) -> None:
+    """One reassignment is completed, and one is pending."""
     for capacity_mb, option in [(900, ""), (500, "--member member-1"), (900, "--member member-2")]:
         quota = f"--capacity-mb {capacity_mb} --refill-mb-per-day 50 {option}"
         cluster.pass_proposal(f"propose set-quota {quota}", QUORUM)
     for name in ["completed", "pending"]:
         record_linked_updates(cluster, name)
-    for name in ["completed", "pending", "absent"]:
+    for name in ["completed", "pending"]:
         stream_id = cluster.run_json_command("stream", name)["stream_id"]
         cluster.pass_proposal(f"propose reassign-stream {stream_id} --writers member-2", QUORUM)
     submit_update(cluster, "--stream completed --writers member-2", member=2)
-    submit_update(cluster, "--stream absent --certificate-output earlier.json")
+    submit_update(cluster, "--stream new --certificate-output earlier.json")
+    cluster.run_command("kiravale", "stream", "pending", "--proof-output=earlier-proof.json")
+    cluster.run_command("kiravale", "export", "--output=earlier.archive")
 
 
 def read_earlier_outcomes(cluster: Cluster) -> list[Any]:
-    streams = [cluster.run_json_command("stream", name) for name in ["completed", "absent"]]
+    streams = [cluster.run_json_command("stream", name) for name in ["completed", "pending", "new"]]
     retry_options = f"--stream pending --request-id {REJECTED_ID} --json"
     return [
         [(it["version"], it["writers"]) for it in streams],
@@ -123,6 +126,28 @@ def read_earlier_outcomes(cluster: Cluster) -> list[Any]:
         cluster.run_json_command("governance", "list")["quotas"],
         cluster.run_json_command("verify", "earlier.json"),
     ]
+
+
+def verify_earlier_files(cluster: Cluster) -> None:
+    """This build verifies what release 0.5.0 has certified, and serves the same entry."""
+    current = Devnet(cluster.working_directory)
+    entry = current.run_json_command("verify", "earlier.json")["entry"]
+    assert entry == cluster.run_json_command("verify", "earlier.json")["entry"]
+    assert entry == current.run_json_command("get", f"--position={entry['position']}")["entry"]
+    assert current.run_json_command("verify", "earlier-proof.json")["version"] == 3
+    current.run_command("kiravale", "audit", "verify", "earlier.archive")
+
+
+def check_released_gateway(devnet: Devnet, name: str) -> None:
+    """Its responses need not match this build's OpenAPI file, which `call_route` would check."""
+    body = {"kind": "payment_release", "trade_id": name, "payload": "x"}
+    with (
+        Gateway(devnet) as gateway,
+        gateway.open_call("/v1/records", body, "POST", idempotency_key=name) as response,
+    ):
+        assert response.status == 200, response.read()
+        position = json.load(response)["position"]
+    assert export_entries(devnet)[position]["trade_id"] == name
 
 
 def check_released_command(devnet: Devnet, name: str) -> None:
@@ -141,6 +166,7 @@ def check_released_command(devnet: Devnet, name: str) -> None:
     )
     with devnet.start_command(request_id, "subscribe", f"--start-position={position}"):
         pass
+    check_released_gateway(devnet, name)
 
 
 def check_released_sdk(devnet: Devnet, name: str) -> None:
@@ -150,9 +176,9 @@ def check_released_sdk(devnet: Devnet, name: str) -> None:
     devnet.run_command(RELEASED_PYTHON, "-m", "kiravale", "verify", f"{name}.json", genesis_option)
 
 
-def test_release_0_4_0_activates_this_one_and_then_the_next(cluster: Cluster) -> None:
+def test_release_0_5_0_activates_this_one_and_then_the_next(cluster: Cluster) -> None:
     replica, staged_path = Replica(cluster), cluster.working_directory / "kiravale-next"
-    record_protocol_4_history(cluster)
+    record_protocol_5_history(cluster)
     outcomes, earlier_entries = read_earlier_outcomes(cluster), export_entries(cluster)
 
     def stage_everywhere(executable: Path) -> None:
@@ -179,7 +205,8 @@ def test_release_0_4_0_activates_this_one_and_then_the_next(cluster: Cluster) ->
         cluster.wait_for_upgrade([ABSENT_MEMBER])
         replica.wait_for_new_record()
         assert read_earlier_outcomes(cluster) == outcomes
-        check_released_command(cluster, "protocol-5")
+        verify_earlier_files(cluster)
+        check_released_command(cluster, "protocol-6")
 
         # Step 4, and then the second upgrade with the same path.
         cluster.installed_executable = EXECUTABLE
@@ -198,10 +225,26 @@ def test_release_0_4_0_activates_this_one_and_then_the_next(cluster: Cluster) ->
     assert export_entries(cluster)[: len(earlier_entries)] == earlier_entries
     assert read_earlier_outcomes(cluster) == outcomes
     submit_update(cluster, "--stream pending --writers member-2", member=2)
-    check_released_command(cluster, "protocol-6")
+    check_released_command(cluster, "protocol-7")
 
 
-def test_a_restore_of_protocol_5_activates_the_staged_binary(cluster: Cluster) -> None:
+def test_protocol_6_commits_with_f_validators_down_from_its_activation(cluster: Cluster) -> None:
+    """Their outage starts with the approval, so the seal and the new set's BFT mode lack them."""
+    with cluster.run_checked_load():
+        cluster.select_next_executable(EXECUTABLE)
+        cluster.stage_binary(MEMBERS, EXECUTABLE)
+        cluster.wait_for_staged_count(len(MEMBERS))
+        cluster.cut_power(FAULTY)
+        cluster.approve_protocol()
+        cluster.wait_for_upgrade(QUORUM)
+        cluster.cut_power(QUORUM)
+        cluster.start_validators(QUORUM)
+        cluster.wait_for_upgrade(QUORUM)
+        cluster.start_validators(FAULTY)
+        cluster.wait_for_upgrade(FAULTY)
+
+
+def test_a_restore_of_protocol_6_activates_the_staged_binary(cluster: Cluster) -> None:
     cluster.select_next_executable(EXECUTABLE)
     cluster.stage_binary(MEMBERS, EXECUTABLE)
     cluster.wait_for_staged_count(len(MEMBERS))
@@ -218,12 +261,12 @@ def test_a_restore_of_protocol_5_activates_the_staged_binary(cluster: Cluster) -
 
 @pytest.mark.skipif(not RELEASED_PYTHON, reason="KIRAVALE_RELEASED_PYTHON is not set")
 def test_released_sdk_works_before_and_after_the_activation(cluster: Cluster) -> None:
-    check_released_sdk(cluster, "protocol-4")
+    check_released_sdk(cluster, "protocol-5")
     cluster.select_next_executable(EXECUTABLE)
     cluster.stage_binary(MEMBERS, EXECUTABLE)
     cluster.approve_protocol()
     cluster.wait_for_upgrade(MEMBERS)
-    check_released_sdk(cluster, "protocol-5")
+    check_released_sdk(cluster, "protocol-6")
 
 
 def test_released_command_works_on_a_new_ledger(released_executable: Path, devnet: Devnet) -> None:
@@ -235,7 +278,7 @@ def test_released_sdk_works_on_a_new_ledger(devnet: Devnet) -> None:
     check_released_sdk(devnet, "sdk")
 
 
-def test_the_released_binary_refuses_to_write_a_ledger_of_protocol_5(
+def test_the_released_binary_refuses_to_write_a_ledger_of_protocol_6(
     released_executable: Path, new_devnet: Devnet
 ) -> None:
     new_devnet.wait_until_voting(3)
@@ -244,5 +287,5 @@ def test_the_released_binary_refuses_to_write_a_ledger_of_protocol_5(
     for name in ["replace-storage-secret", "run"]:
         command = [str(released_executable), name, f"--data-directory={path}"]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
-        assert result.returncode != 0 and "format version 5" in result.stderr, result
+        assert result.returncode != 0 and "has blocks of protocol 6" in result.stderr, result
         assert read_files(path) == expected_files

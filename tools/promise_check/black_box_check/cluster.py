@@ -20,10 +20,10 @@ VOLUME_SIZE = "size=2G"
 ROUTER_ADDRESS = "10.77.0.254"
 PEER_PORT, API_PORT = 7100, 7200
 MAX_VALIDATOR_COUNT = 64
-# With KIRAVALE_FIRST_PROTOCOL=4, BINARY is release 0.4.0, and an upgrade activates `kiravale`.
-FIRST_PROTOCOL = int(os.environ.get("KIRAVALE_FIRST_PROTOCOL", 5))
+# With KIRAVALE_FIRST_PROTOCOL=5, BINARY is release 0.5.0, and an upgrade activates `kiravale`.
+FIRST_PROTOCOL = int(os.environ.get("KIRAVALE_FIRST_PROTOCOL", 6))
 NEXT_PROTOCOL = FIRST_PROTOCOL + 1
-NEXT_PROTOCOL_BINARY = {5: "kiravale", 6: "kiravale-next-protocol"}[
+NEXT_PROTOCOL_BINARY = {6: "kiravale", 7: "kiravale-next-protocol"}[
     NEXT_PROTOCOL
 ]  # It is beside the tested binary.
 LOSS_PERCENT = 0.5

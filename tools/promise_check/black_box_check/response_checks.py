@@ -5,7 +5,6 @@ import math
 from collections import Counter, defaultdict
 
 from black_box_check import formats
-from black_box_check.cluster import FIRST_PROTOCOL
 from black_box_check.faults import READ_LEASE_S
 from black_box_check.formats import Json
 from black_box_check.history import History, Report
@@ -161,8 +160,6 @@ class ResponseChecker:
             call["body"]["end_position"],
             call["body"].get("reassignment_receipt"),
         )
-        if FIRST_PROTOCOL < 5 and not receipt:
-            return
         claims = [
             {"grant": {"expected_version": version, "writers": writers}, "position": position}
             for position, (it, version, writers) in sorted(self.registry.reassignments.items())

@@ -12,7 +12,7 @@ from typing import Any
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from black_box_check.cluster import API_PORT, FIRST_PROTOCOL, NEXT_PROTOCOL_BINARY, run_command
+from black_box_check.cluster import API_PORT, run_command
 from black_box_check.faults import RECOVERY_TIMEOUT_S, FaultInjector
 from black_box_check.workload import Workload
 
@@ -135,13 +135,8 @@ class SdkLoad:
             for client_key in keys[1:]:
                 await injector.register_client_key(member, client_key)
             await injector.register_encryption_key(member)
-        binary = (
-            self.cluster.binary.with_name(NEXT_PROTOCOL_BINARY)
-            if FIRST_PROTOCOL < 5
-            else self.cluster.binary
-        )  # The load needs 0.5.0.
         config = {
-            "binary": str(binary),
+            "binary": str(self.cluster.binary),
             "members": members,
             "seed": seed,
             "interval_factor": self.application_factor,
