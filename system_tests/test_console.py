@@ -14,7 +14,7 @@ import pytest
 from playwright.sync_api import Browser, Page, Route, ViewportSize, expect, sync_playwright
 
 from system_tests.support import TIMEOUT_S, Devnet, pause_processes, wait_until
-from system_tests.test_reassignment import reassign_new_stream
+from system_tests.test_reassignment import SUBMIT, reassign_new_stream
 
 MARKUP = '<img src=x onerror="document.title=1"><script>document.title=1</script>'
 PHONE_VIEWPORT = ViewportSize(width=390, height=700)
@@ -239,11 +239,25 @@ def test_every_blocker_can_be_read(page: Page) -> None:
     def add_blockers(route: Route) -> None:
         overview = route.fetch().json()
         overview["status"]["mode"] = "bft"
+        overview["unconfirmed_blockers"] = []
         route.fulfill(json=overview | {"blockers": ["first", "second", "third", "fourth"]})
 
     page.route("**/api/overview", add_blockers)
     page.get_by_text("2 more").click()
     expect(page.get_by_text("fourth")).to_be_visible()
+    page.unroute_all(behavior="wait")
+
+
+def test_an_unconfirmed_blocker_is_not_given_as_the_reason(page: Page) -> None:
+    def add_blockers(route: Route) -> None:
+        overview = route.fetch().json()
+        overview["status"]["mode"] = "bft"
+        route.fulfill(json=overview | {"blockers": ["first"], "unconfirmed_blockers": ["second"]})
+
+    page.route("**/api/overview", add_blockers)
+    expect(page.locator("#mode-reason")).to_contain_text("It stays because first.")
+    page.get_by_text("1 more").click()
+    expect(page.locator("#blockers")).to_have_text("second")
     page.unroute_all(behavior="wait")
 
 
@@ -343,6 +357,31 @@ def test_a_stream_search_shows_a_pending_reassignment(devnet: Devnet, page: Page
     expect(page.locator("#entries-note")).to_contain_text("from member-0 to member-2")
     page.locator("#entries button").click()
     assert read_entry_fields(page)["Searched stream now"].startswith("Version 1, writers member-2")
+
+
+def test_a_dialog_shows_the_current_writers_of_the_searched_stream(
+    devnet: Devnet, page: Page
+) -> None:
+    """K1052."""
+
+    def transfer_stream(version: int, writer: int) -> None:
+        options = [
+            "--stream=@member-0/K1052",
+            f"--expected-version={version}",
+            f"--writers=member-{writer}",
+        ]
+        devnet.run_json_command(*SUBMIT, *options, f"--key={devnet.path}/keys/client-{version}.key")
+
+    transfer_stream(0, 1)
+    search_entries(page, "stream", "@member-0/K1052")
+    transfer_stream(1, 2)
+    page.locator("#entries button").click()
+    assert read_entry_fields(page)["Searched stream now"] == "Version 2, writers member-2"
+    current_state = page.locator("dt:text('Searched stream now') + dd")
+    transfer_stream(2, 3)
+    expect(current_state).to_have_text("Version 3, writers member-3")
+    page.route("**/api/stream?*", lambda route: None)
+    expect(current_state).to_have_text("Unknown. The read timed out.")
 
 
 def test_a_stream_search_names_its_writers(devnet: Devnet, page: Page) -> None:
@@ -466,6 +505,27 @@ def test_mode_switch_is_shown_with_its_cause(devnet: Devnet, page: Page) -> None
             re.compile(r"height [\d,]+silent")
         )
     expect(page.locator("#mode-reason")).to_contain_text("all ledgers matched")
+
+
+def test_the_last_abort_names_the_previous_sequencer(devnet: Devnet, page: Page) -> None:
+    """K1054. A paused sequencer can also be blamed as a stalled validator, which has the name."""
+    expect(page.locator("#mode")).to_have_text("Optimistic")
+    sequencer = devnet.run_json_command("status", "--validator=0")[0]["status"]["leader"]
+    cause = rf"[\w ]*\(?member-{sequencer}\b"
+    with devnet.pause_validators(sequencer):
+        expect(page.locator("#mode-reason")).to_contain_text(re.compile(f"Entered because {cause}"))
+        text = devnet.run_command("kiravale", "status")
+        assert re.search(rf"last abort: {cause}.*\(reported by \d of \d\)", text), text
+    expect(page.locator("#mode-reason")).to_contain_text(re.compile(f"Last abort: {cause}"))
+
+
+def test_blockers_are_counted_over_all_statuses(devnet: Devnet, page: Page) -> None:
+    """K1053."""
+    with devnet.pause_validators(2):
+        expect(page.locator("#mode-reason")).to_contain_text(
+            "validator 2 is silent, lags or does not vote (reported by 3 of 3)"
+        )
+    expect(page.locator("#mode")).to_have_text("Optimistic")
 
 
 def test_a_lost_quorum_is_explained_by_its_missing_voters(devnet: Devnet, page: Page) -> None:

@@ -98,6 +98,7 @@ CONSOLE_ROUTES = [
     "entries-before/{end}",
     "search/trade?text=LC-1",
     "search/stream?text=title",
+    "stream?text=title",
     "search/position?text={position}",
     "search/request?text={request_id}",
     "entries/{position}/certificate",

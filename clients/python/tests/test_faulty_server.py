@@ -97,6 +97,7 @@ CONSOLE_ROUTES = {
     "search/before": "search/before?text=$END",
     "search/trade": "search/trade?text=LC-1",
     "search/stream": "search/stream?text=title",
+    "stream": "stream?text=title",
     "search/position": "search/position?text=$POSITION",
     "search/request": "search/request?text=$REQUEST_ID",
     "entries/{position}/certificate": f"entries/$POSITION/certificate -o out.json {VERIFY}",

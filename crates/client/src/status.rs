@@ -16,6 +16,8 @@ pub struct ValidatorStatus {
     pub version: String,
     /// The validators that governance has suspended.
     pub suspended: Vec<ValidatorIndex>,
+    /// The sequencer that `last_abort` blames without naming it, if the validator knows it.
+    pub aborted_sequencer: Option<ValidatorIndex>,
     /// The size of its stored ledger.
     pub ledger_bytes: u64,
     /// Its clock when it answered.
@@ -51,6 +53,7 @@ impl ValidatorStatus {
                 .iter()
                 .map(|&it| decode_validator_index(it))
                 .collect::<Result<_, _>>()?,
+            aborted_sequencer: message.aborted_sequencer.map(decode_validator_index).transpose()?,
             ledger_bytes: message.ledger_bytes,
             wall_clock: Timestamp(message.wall_clock_ms),
             ledger_time_lead_ms: message.ledger_time_lead_ms,

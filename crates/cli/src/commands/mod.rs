@@ -20,6 +20,7 @@ pub mod get;
 pub mod governance;
 pub mod init;
 pub mod keygen;
+mod mode_reasons;
 pub mod reconstruct_log;
 #[cfg(test)]
 mod requirement_tests;

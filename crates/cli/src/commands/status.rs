@@ -1,6 +1,6 @@
 //! `kiravale status`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
@@ -10,10 +10,9 @@ use kiravale_types::{Committee, Conviction, Mode, ValidatorIndex};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::connection::{Connection, ConnectionArguments};
+use super::mode_reasons::{count_blockers, describe_abort};
 use crate::output::{escape_text, print_json, print_line};
 
-/// The most blockers of one validator. An honest one has no more.
-const MAX_BLOCKER_COUNT: usize = kiravale_types::limits::MAX_VALIDATOR_COUNT + 1;
 const MAX_VERSION_BYTES: usize = 32;
 const COLUMN_NAMES: [&str; 11] = [
     "VALIDATOR",
@@ -175,11 +174,11 @@ fn print_table(reports: &[Report]) -> Result<()> {
     })
 }
 
-/// Lists a lost quorum, suspensions, flags and blockers, each once, with the number of validators
-/// that report it.
+/// Lists a lost quorum, suspensions, flags, the last abort and blockers, each once, with the number
+/// of validators that report it.
 fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
     let statuses: Vec<_> = reports.iter().filter_map(Report::get_status).collect();
-    let (mut flags, mut blockers) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+    let (mut flags, mut aborts) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
     let mut conditions = BTreeMap::<_, usize>::new();
     let hears_quorum =
         |status: &ValidatorStatus| count_alive_peers(status) >= committee.get_quorum();
@@ -204,8 +203,8 @@ fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
                 *flags.entry(Conviction { validator, ..*flag }).or_default() += 1;
             }
         }
-        for blocker in BTreeSet::from_iter(status.blockers.iter().take(MAX_BLOCKER_COUNT)) {
-            *blockers.entry(blocker).or_default() += 1;
+        if let Some(abort) = describe_abort(status, committee) {
+            *aborts.entry(format!("last abort: {}", escape_text(&abort))).or_default() += 1;
         }
     }
     let flags =
@@ -217,10 +216,10 @@ fn describe_blockers(reports: &[Report], committee: &Committee) -> Vec<String> {
                 count,
             )
         });
-    let blockers =
-        blockers.into_iter().map(|(it, count)| (format!("blocks optimistic mode: {it}"), count));
+    let blockers = count_blockers(&statuses).into_iter();
+    let blockers = blockers.map(|it| format!("blocks optimistic mode: {it}"));
     let format_line = |(text, count)| format!("{text} (reported by {count} of {})", statuses.len());
-    conditions.into_iter().chain(flags).chain(blockers).map(format_line).collect()
+    conditions.into_iter().chain(flags).chain(aborts).map(format_line).chain(blockers).collect()
 }
 
 fn count_alive_peers(status: &ValidatorStatus) -> usize {

@@ -91,6 +91,7 @@ pub(super) fn build_router() -> Router<Arc<Console>> {
         .route("/api/search/stream", get(search_stream))
         .route("/api/search/position", get(search_position))
         .route("/api/search/request", get(search_request))
+        .route("/api/stream", get(get_stream_summary))
         .route("/api/entries/{position}/certificate", get(download_certificate))
         .route("/api/entries/{position}/payload", get(download_payload))
         .route("/api/entries/{position}/evidence", get(download_evidence))
@@ -205,6 +206,14 @@ async fn search_stream(
     page.next_start = previous.map(Position::next);
     page.stream = summary;
     Ok(page)
+}
+
+async fn get_stream_summary(
+    State(console): ConsoleState,
+    Query(parameters): Query<SearchParameters>,
+) -> Result<Json<Option<StreamSummary>>, ConsoleError> {
+    let read = console.connection.client.get_stream(&parameters.text);
+    Ok(Json(summarize_stream(&console.wait_for_read(read).await?)))
 }
 
 fn summarize_stream(stream: &StreamStatus) -> Option<StreamSummary> {

@@ -3,7 +3,7 @@
 //! Statuses have no proof. Medians keep f faulty validators from choosing the figures that the page
 //! shows about others.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout};
 
 use super::Console;
+use crate::commands::mode_reasons::{count_blockers, describe_abort};
 use crate::commands::status::describe_pending_changes;
 
 /// An overview waits this long for new statuses, and then uses the previous ones.
@@ -43,8 +44,11 @@ pub(super) struct Overview {
     quorum: usize,
     /// The median by epoch and height. `None` if no validator answers.
     status: Option<ValidatorStatus>,
-    /// Those of `status`, and those that a validator reports about itself.
+    /// The cause of the last abort of `status`.
+    last_abort: Option<String>,
+    /// Those that over a third of the statuses have, or that a validator reports about itself.
     blockers: Vec<String>,
+    unconfirmed_blockers: Vec<String>,
     validators: Vec<ValidatorRow>,
     commit_latency_bounds_ms: &'static [u32],
 }
@@ -106,16 +110,16 @@ pub(super) async fn get_overview(State(console): State<Arc<Console>>) -> Json<Ov
             evidence_position: conviction.map(|conviction| conviction.position),
         }
     });
-    let mut blockers = BTreeSet::from_iter(status.iter().flat_map(|it| &it.blockers));
-    for status in &statuses {
-        blockers.extend(status.blockers.iter().filter(|it| it.validator == Some(status.validator)));
-    }
+    let (blockers, unconfirmed_blockers): (Vec<_>, Vec<_>) =
+        count_blockers(&statuses).into_iter().partition(|it| it.is_confirmed);
     Json(Overview {
         name: console.connection.get_consortium().get_genesis().name.clone(),
         ledger_id: *committee.get_ledger_id(),
         quorum: committee.get_quorum(),
         validators: validators.collect(),
         blockers: blockers.iter().map(ToString::to_string).collect(),
+        unconfirmed_blockers: unconfirmed_blockers.iter().map(ToString::to_string).collect(),
+        last_abort: status.and_then(|status| describe_abort(status, &committee)),
         status: status.cloned(),
         commit_latency_bounds_ms: &COMMIT_LATENCY_BOUNDS_MS,
     })

@@ -223,7 +223,12 @@ impl Handlers {
         let core = &self.context.core;
         let status = core.get_status();
         let suspended = self.authority.get_state().registry.get_suspended();
+        let aborted_sequencer = (status.last_abort.filter(|it| it.is_caused_by_sequencer()))
+            .and_then(|_| {
+                self.context.ledger.get_chain_state().find_aborted_sequencer(status.epoch)
+            });
         v1::ValidatorStatus {
+            aborted_sequencer: aborted_sequencer.map(|index| index.0.into()),
             is_overloaded: self.flow_control.is_overloaded(&status),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             suspended: suspended.iter().map(|index| index.0.into()).collect(),

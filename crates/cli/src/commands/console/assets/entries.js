@@ -16,6 +16,9 @@ const MAX_SEARCH_CHARACTERS = 1024;
 const PAGE_ENTRY_COUNT = 128;
 /** The latest entries stand still this long after input in their table, so that a row can be chosen. */
 const PAUSE_MS = 3000;
+/** An open dialog reads the searched stream at this interval. After the timeout it shows the state as unknown. */
+const STREAM_POLL_INTERVAL_MS = 1000;
+const STREAM_TIMEOUT_MS = 4000;
 const LATEST_NOTE = "Each is verified against a certified head";
 
 /** What the table shows. It is replaced at each change, which cancels the reads for the previous one. */
@@ -25,6 +28,8 @@ let entryCount = null;
 /** The entry in the open dialog, or in the last one. */
 let dialogEntry = null;
 let hasEntryReadFailed = false;
+/** The current version and writers of the searched stream, while a dialog is open. */
+let streamState = null;
 
 export function installSearch() {
   const form = getElement("search-form");
@@ -126,7 +131,7 @@ async function fetchResults({ field, text, starts }) {
   const page = await fetchPage(`api/search/${field}?${new URLSearchParams({ text, start: starts.at(-1) ?? 0 })}`);
   if (view !== ownView) return;
   view.nextStart = page.next_start ?? null;
-  view.stream = page.stream;
+  view.streamId = page.stream?.id;
   if (dialogEntry) renderEntryFields(dialogEntry);
   view.hasFailed = page.error instanceof TransientError;
   view.readTime = startTime.toISOString().slice(0, 19).replace("T", " ");
@@ -183,11 +188,32 @@ async function renderDialog(position) {
   hasEntryReadFailed = false;
   closeDialog();
   if (position === null) return;
-  const page = await fetchPage(`api/search/position?${new URLSearchParams({ text: position })}`);
+  const [page, state] = await Promise.all([fetchPage(`api/search/position?${new URLSearchParams({ text: position })}`), fetchStreamState()]);
   if (readState().entry !== position) return;
+  streamState = state;
   hasEntryReadFailed = page.error instanceof TransientError;
   if (page.entries.length > 0) showEntry(page.entries[0]);
   else setBanner("entry-error", page.error?.message ?? `There is no entry ${position}.`);
+}
+
+/** Returns null unless the page shows a search by stream. */
+async function fetchStreamState() {
+  const { field, text } = readState();
+  if (field !== "stream") return null;
+  const read = fetchJson(`api/stream?${new URLSearchParams({ text })}`, AbortSignal.timeout(STREAM_TIMEOUT_MS));
+  return read.then((stream) => stream?.state, (error) => `Unknown. ${error.message}`);
+}
+
+/** The fields are replaced only when the state changes, so that selected text stays selected. */
+async function pollStreamState(entry) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, STREAM_POLL_INTERVAL_MS));
+    const state = document.hidden ? streamState : await fetchStreamState();
+    if (dialogEntry !== entry || !getElement("entry-dialog").open) return;
+    if (state === streamState) continue;
+    streamState = state;
+    renderEntryFields(entry);
+  }
 }
 
 function createRow(entry) {
@@ -208,9 +234,9 @@ function createRow(entry) {
 /** An entry shows a stream as of its own position, and only a search knows the stream's current writers. */
 function listStreamFields(entry) {
   return entry.streams.flatMap((text) => {
-    const isSearched = view.stream && text.startsWith(view.stream.id);
+    const isSearched = view.streamId && text.startsWith(view.streamId);
     const field = [`${isSearched ? "Searched stream" : "Stream"} at this entry`, text, "code"];
-    return isSearched ? [field, ["Searched stream now", view.stream.state]] : [field];
+    return isSearched ? [field, ["Searched stream now", streamState]] : [field];
   });
 }
 
@@ -265,4 +291,5 @@ function showEntry(entry) {
   getElement("entry-downloads").replaceChildren(...buttons);
   setBanner("download-error", "");
   getElement("entry-dialog").showModal();
+  pollStreamState(entry);
 }

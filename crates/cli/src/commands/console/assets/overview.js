@@ -6,12 +6,6 @@ import { createButton, createElement, formatNumber, getElement, setText } from "
 /** A validator that lags by this much is about to cause a mode switch. */
 const WARNING_LAG_MS = 1000;
 const MAX_BLOCKER_COUNT = 2;
-const COMPLAINT_TEXTS = {
-  sequencer_silent: "the sequencer was silent",
-  no_progress: "nothing committed",
-  batch_delayed: "the sequencer delayed a batch",
-  governance: "a governance decision took effect",
-};
 
 export function renderOverview(overview) {
   const { status, validators } = overview;
@@ -53,7 +47,7 @@ function countVoters(validators) {
   return { votingCount: countPhase("voting"), unknownCount: countPhase(null) };
 }
 
-function renderMode({ status, validators, blockers, quorum }) {
+function renderMode({ status, validators, last_abort: abort, blockers, unconfirmed_blockers, quorum }) {
   const getName = (index) => validators[index]?.member ?? `validator ${index}`;
   const isOptimistic = status.mode !== "bft";
   const { votingCount, unknownCount } = countVoters(validators);
@@ -62,7 +56,6 @@ function renderMode({ status, validators, blockers, quorum }) {
   setText("mode", hasQuorum ? (isOptimistic ? "Optimistic" : "BFT") : "No quorum");
   const round = isOptimistic ? `sequencer ${getName(status.leader)}` : `view ${formatNumber(status.view)}`;
   setText("mode-detail", `Epoch ${status.epoch} · ${round}`);
-  const abort = status.last_abort && describeAbort(status.last_abort, getName);
   let reasons;
   if (!hasQuorum) {
     const names = validators.filter((row) => !row.is_alive || ![null, "voting"].includes(row.phase)).map((row) => row.member);
@@ -75,17 +68,9 @@ function renderMode({ status, validators, blockers, quorum }) {
     reasons = [cause, blockerText && `It stays because ${blockerText}.`];
   }
   setText("mode-reason", reasons.filter(Boolean).join(" "));
-  const furtherBlockers = hasQuorum && !isOptimistic ? blockers.slice(MAX_BLOCKER_COUNT) : [];
+  const furtherBlockers = hasQuorum && !isOptimistic ? [...blockers.slice(MAX_BLOCKER_COUNT), ...unconfirmed_blockers] : [];
   setText("blocker-count", `${furtherBlockers.length} more`);
   renderList("further-blockers", "blockers", furtherBlockers);
-}
-
-function describeAbort({ complaints, fault_report }, getName) {
-  if (fault_report !== undefined) return `${getName(fault_report)} reported its own fault`;
-  if (complaints?.validator_stalled !== undefined) return `${getName(complaints.validator_stalled)} was silent or lagged`;
-  if (complaints?.validator_flagged !== undefined) return `evidence accused ${getName(complaints.validator_flagged)}`;
-  if (complaints?.planned_stop !== undefined) return `${getName(complaints.planned_stop)} made a planned stop`;
-  return COMPLAINT_TEXTS[complaints] ?? JSON.stringify(complaints);
 }
 
 /** Returns the tone and the label of a validator's state. */

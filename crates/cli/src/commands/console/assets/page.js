@@ -50,14 +50,15 @@ export async function storeSessionToken() {
   const token = location.hash.slice(1);
   if (!/^[0-9a-f]{64}$/.test(token)) return;
   history.replaceState(null, "", location.pathname + location.search);
-  await fetchResponse("api/session", token).then(
+  await fetchResponse("api/session", { token }).then(
     () => localStorage.setItem(TOKEN_STORAGE_KEY, token),
     () => {},
   );
 }
 
-async function fetchResponse(path, token = localStorage.getItem(TOKEN_STORAGE_KEY)) {
-  const response = await fetch(path, { headers: { authorization: `Bearer ${token}` } }).catch(() => {
+async function fetchResponse(path, { token = localStorage.getItem(TOKEN_STORAGE_KEY), signal } = {}) {
+  const response = await fetch(path, { headers: { authorization: `Bearer ${token}` }, signal }).catch(() => {
+    if (signal?.aborted) throw new TransientError("The read timed out.");
     throw new TransientError("`kiravale console` does not answer. Start it again and open the URL that it prints.");
   });
   const isTransient = response.status >= 500 || response.status === 401;
@@ -65,8 +66,8 @@ async function fetchResponse(path, token = localStorage.getItem(TOKEN_STORAGE_KE
   return response;
 }
 
-export async function fetchJson(path) {
-  return (await fetchResponse(path)).json();
+export async function fetchJson(path, signal) {
+  return (await fetchResponse(path, { signal })).json();
 }
 
 /** Saves the response unparsed, so that the file has the exact bytes. */
