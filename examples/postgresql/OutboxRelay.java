@@ -23,6 +23,12 @@ public class OutboxRelay {
     static final int POLL_INTERVAL_MS = 50;
     static final int RETRY_DELAY_MS = 1000;
 
+    /**
+     * The driver runs it in one transaction with the statement after it, and the settings end with that transaction.
+     * A lost update only repeats a call. A row that an operator has locked must not delay the others.
+     */
+    static final String SET_TRANSACTION_OPTIONS =
+        "SELECT set_config('synchronous_commit', 'off', true), set_config('lock_timeout', '100ms', true);";
     /** A restore uses an id again, and an operator can edit a row during its call. Both change this digest. */
     static final String ROW_DIGEST =
         "sha256(convert_to(ROW(request_id, predecessor_id, kind, trade_id, payload)::text, 'UTF8'))";
@@ -204,9 +210,10 @@ public class OutboxRelay {
     synchronized <T> T runStatement(String text, ResultReader<T> reader, Object... parameters) throws SQLException {
         try {
             if (database == null) openDatabase();
-            try (var statement = database.prepareStatement(text)) {
+            try (var statement = database.prepareStatement(SET_TRANSACTION_OPTIONS + text)) {
                 for (int index = 0; index < parameters.length; index++) statement.setObject(index + 1, parameters[index]);
                 statement.execute();
+                statement.getMoreResults();
                 return reader.readResult(statement.getResultSet());
             }
         } catch (SQLException error) {
@@ -220,10 +227,9 @@ public class OutboxRelay {
     void openDatabase() throws SQLException {
         var properties = new Properties();
         properties.setProperty("socketTimeout", Integer.toString(DATABASE_TIMEOUT_S));
+        // A pool passes each connection on to other programs, so the driver must neither prepare nor SET anything.
+        properties.setProperty("prepareThreshold", "0");
+        properties.setProperty("assumeMinServerVersion", "13");
         database = DriverManager.getConnection(databaseUrl, properties);
-        try (var statement = database.createStatement()) {
-            // A lost update only repeats a call. A row that an operator has locked must not delay the others.
-            statement.execute("SET synchronous_commit = off; SET lock_timeout = '100ms'");
-        }
     }
 }

@@ -58,7 +58,9 @@ CREATE TABLE mirror (
     kind text NOT NULL,
     trade_id text NOT NULL,
     -- Null if it is encrypted, and the gateway cannot decrypt it.
-    payload bytea
+    payload bytea,
+    -- The mirror's filter, which is the same in all rows.
+    member text
 );
 
 COMMIT;
