@@ -1,9 +1,10 @@
 //! Flow control between clients and validators (F1, F2), as state machines with no I/O and no clock.
 //!
 //! The SDK drives [`Submitter`], a validator's API drives [`Admission`], and the simulator drives
-//! both. Each `now` is the time since an origin that the driver chooses.
+//! both. [`download`] holds the decisions of catch-up. Each `now` is the time since an origin that the driver chooses.
 
 mod admission;
+pub mod download;
 mod messages;
 mod peer_hints;
 mod submitter;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use kiravale_flow::download::HEADER_HEDGE_FACTOR;
 use kiravale_ledger::VerifiedHeader;
 use kiravale_types::{Digest, Header, Height};
 use tokio::sync::Mutex;
 
 use super::download::DownloadError;
-use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged};
+use super::hedging::{HedgePolicy, fetch_hedged};
 use super::requests::{PendingRequest, Requester};
 use super::{MAX_ANCESTOR_COUNT, Query, Response};
 
@@ -70,6 +71,6 @@ async fn request_parent_hash(
         |hash, header: &Header| (header.compute_hash() == hash).then_some(header.parent);
     let headers = (headers.len() as u64 == count).then_some(headers)?;
     let hash = headers.iter().try_rfold(end_parent_hash, get_parent)?;
-    requester.lock_selector().record_response(request.source, request.started_at.elapsed());
+    requester.lock_selector().record_response(request.source, request.get_age());
     Some(hash)
 }

@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 use futures::future::ready;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use kiravale_flow::download::{
+    HEADER_HEDGE_FACTOR, MAX_NOMINAL_BYTES, MAX_QUEUED_RANGE_COUNT, MAX_SHORT_GAP_BLOCK_COUNT,
+};
 use kiravale_ledger::VerifiedRange;
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 use tokio::sync::{AcquireError, OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -15,26 +18,16 @@ use tokio::time::sleep;
 
 use super::chunk::RecentHead;
 use super::download::{DownloadError, download_range};
-use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
+use super::hedging::{HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::progress::{ProgressMeter, Sample};
 use super::requests::{PendingRequest, RangeOffer, Requester};
 use super::{CHUNK_BYTES, CatchUpContext, CatchUpGoal, RANGE_BYTES};
 use crate::storage::ledger_thread::LedgerCommand;
 
-/// The most ranges behind the one that is imported next. Near the sources' heads ranges are short, and
-/// this many keep the link busy while one waits for a late chunk.
-const MAX_QUEUED_RANGE_COUNT: usize = 7;
 /// The limit of the total length of the ranges in flight. A longer range is downloaded alone.
 const MAX_BUFFERED_BYTES: u64 = 512 << 20;
-/// The same limit, with each range counted as at most [`RANGE_BYTES`]. Three such ranges cover the chunks
-/// in flight, and more would only use memory while the import is the slower step.
-const MAX_NOMINAL_BYTES: u64 = 3 * RANGE_BYTES;
 /// A longer range is compared with the offers of other sources before it is downloaded.
 const MAX_UNCONFIRMED_BYTES: u64 = 2 * RANGE_BYTES;
-
-/// The header of at most this many blocks is cheap, so a request for it is repeated sooner, and at f
-/// sources at once.
-const MAX_SHORT_GAP_BLOCK_COUNT: u64 = 32;
 
 const HEIGHT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_LOGGED_BYTES: u64 = 8 << 20;
@@ -191,17 +184,10 @@ impl Client {
     }
 
     /// Returns the longest range to request at `start`, if each block has about `block_bytes`.
-    ///
-    /// A range is imported whole. Before a final target it is short and ends there, because the core may
-    /// be able to build the blocks that follow its first ones.
     fn compute_max_range_bytes(&self, start: Boundary, block_bytes: Option<u64>) -> u64 {
         let goal = self.goal.borrow();
-        if !goal.is_target_final {
-            return RANGE_BYTES;
-        }
         let block_count = goal.target_height.0.saturating_sub(start.height.0);
-        let byte_count = block_bytes.map_or(u64::MAX, |it| it.saturating_mul(block_count));
-        byte_count.clamp(CHUNK_BYTES, self.requester.lock_selector().get_short_range_bytes())
+        self.requester.lock_selector().get_max_range_bytes(&goal, block_count, block_bytes)
     }
 
     /// Returns the first offer of the range at `start`, of nominally at most `max_bytes`, and adds the

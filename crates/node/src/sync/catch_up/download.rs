@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use kiravale_flow::download::MAX_WINDOW;
 use kiravale_ledger::{Corruption, VerifiedHeader, VerifiedRange};
 use kiravale_types::{Position, ValidatorIndex};
 use tokio::time::sleep;
@@ -13,7 +14,6 @@ use super::ancestry::prove_tail;
 use super::chunk::Chunk;
 use super::requests::{RangeOffer, Requester, WindowGuard};
 use super::sharing::{SourceLister, compute_chunk_length};
-use super::sources::MAX_WINDOW;
 
 /// Exceeds the window, so that one late chunk does not stop the others.
 const REORDER_BUFFER_CHUNK_COUNT: usize = 2 * MAX_WINDOW;

@@ -4,15 +4,11 @@ use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use kiravale_flow::download::HEDGE_CHECK_INTERVAL;
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 use tokio::time::{sleep, timeout};
 
 use super::requests::{PendingRequest, Requester};
-
-/// A range header can be as long as four chunks.
-pub(super) const HEADER_HEDGE_FACTOR: u32 = 8;
-pub(super) const CHUNK_HEDGE_FACTOR: u32 = 4;
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When and where a request is repeated.
 pub(super) struct HedgePolicy {
@@ -51,7 +47,7 @@ pub(super) async fn fetch_hedged<'a, T, F: Future<Output = Option<T>>>(
             *failed_sources = ValidatorSet::default();
         }
         start_count = 0;
-        let Ok(outcome) = timeout(CHECK_INTERVAL, requests.next()).await else { continue };
+        let Ok(outcome) = timeout(HEDGE_CHECK_INTERVAL, requests.next()).await else { continue };
         let (source, result) = outcome?;
         if result.is_some() {
             return result;
@@ -72,6 +68,6 @@ pub(super) async fn wait_until_overdue(
     let started_at = Instant::now();
     let get_delay = || requester.lock_selector().get_hedge_delay(sources, factor);
     while started_at.elapsed() < get_delay() {
-        sleep(CHECK_INTERVAL).await;
+        sleep(HEDGE_CHECK_INTERVAL).await;
     }
 }

@@ -19,7 +19,6 @@ mod repair;
 mod requests;
 mod server;
 mod sharing;
-mod sources;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -27,13 +26,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kiravale_consensus::Status;
+pub use kiravale_flow::download::CatchUpGoal;
+use kiravale_flow::download::{CHUNK_BYTES, RANGE_BYTES};
 use kiravale_ledger::{LedgerReader, RangeHeader};
 use kiravale_network::{Channel, Transport};
 use kiravale_types::encoding::{decode, encode};
-use kiravale_types::{
-    CertifiedHead, DecodeError, Digest, Header, Height, MemberId, Position, ValidatorIndex,
-};
+use kiravale_types::{CertifiedHead, DecodeError, Digest, Header, Height, MemberId, Position};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
@@ -50,27 +48,10 @@ use crate::common::faults::FaultSettings;
 use crate::common::membership::MembershipReceiver;
 use crate::storage::ledger_thread::LedgerQueue;
 
-/// The largest nominal length of a range. A server extends it to block and certificate boundaries. Headers
-/// are fetched in sequence, so a range must take longer than a round trip on a saturated link.
-const RANGE_BYTES: u64 = 32 << 20;
-/// The largest nominal length of a chunk: the unit of transfer and of retries.
-const CHUNK_BYTES: u64 = 512 << 10;
 /// A client knows only the mean length of a range's entries, so a chunk may be longer.
 const MAX_CHUNK_BYTES: u64 = 2 * CHUNK_BYTES;
-/// A current peer commits fewer blocks between two of its heartbeats.
-const MAX_UNREPORTED_BLOCK_COUNT: u64 = 64;
 /// The most block headers in one response.
 const MAX_ANCESTOR_COUNT: u64 = 512;
-
-/// The last [`kiravale_consensus::Action::CatchUp`].
-#[derive(Debug, Default, Clone)]
-pub struct CatchUpGoal {
-    pub target_height: Height,
-    /// Whether the download ends at the target even if the sources have more.
-    pub is_target_final: bool,
-    /// Nearest first.
-    pub sources: Vec<ValidatorIndex>,
-}
 
 /// What the client and the server work with.
 #[derive(Clone)]
@@ -140,28 +121,6 @@ enum Response {
     Unavailable,
     Height(Height),
     Ancestors(Vec<Header>),
-}
-
-impl CatchUpGoal {
-    /// Returns the live validators that are far behind, if this one is.
-    fn list_downloaders(&self, status: &Status) -> Vec<ValidatorIndex> {
-        let max_height = self.target_height.0.saturating_sub(MAX_UNREPORTED_BLOCK_COUNT);
-        let peers = (0..).map(ValidatorIndex).zip(&status.peers);
-        let downloaders = peers
-            .filter(|(_, peer)| peer.is_alive && peer.height.max(status.height).0 < max_height);
-        downloaders.map(|(index, _)| index).collect()
-    }
-
-    /// Returns the sources that probably have the block at `height`. A peer that is itself far behind
-    /// serves what it has imported.
-    fn list_holders(&self, status: &Status, height: Height) -> Vec<ValidatorIndex> {
-        let min_height =
-            height.0.min(self.target_height.0.saturating_sub(MAX_UNREPORTED_BLOCK_COUNT));
-        let is_holder = |source: &ValidatorIndex| {
-            status.peers.get(source.as_usize()).is_none_or(|peer| peer.height.0 >= min_height)
-        };
-        self.sources.iter().copied().filter(is_holder).collect()
-    }
 }
 
 impl CatchUp {

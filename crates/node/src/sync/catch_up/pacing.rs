@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
+use kiravale_flow::download::LIMIT_CHECK_INTERVAL;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
-
-/// The limit is read again at least this often during a wait.
-const LIMIT_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Holds the time at which the last chunk was due. Peers get their turns in FIFO order.
 pub(super) struct ChunkPacer(Mutex<Instant>);

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use kiravale_flow::download::HEADER_HEDGE_FACTOR;
 use kiravale_ledger::{VerifiedHeader, VerifiedRange};
 use kiravale_types::{Header, ValidatorIndex};
 use tokio::sync::watch;
 
 use super::download::download_range;
-use super::hedging::{HEADER_HEDGE_FACTOR, HedgePolicy, fetch_hedged, wait_until_overdue};
+use super::hedging::{HedgePolicy, fetch_hedged, wait_until_overdue};
 use super::requests::{RangeOffer, Requester};
 
 /// An intact ledger can skip this many due certificates, because a commit may have several blocks.

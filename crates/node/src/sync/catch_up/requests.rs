@@ -4,10 +4,11 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kiravale_client::Client;
 use kiravale_consensus::Event;
+use kiravale_flow::download::{CHUNK_HEDGE_FACTOR, MAX_TIMEOUT, SourceSelector};
 use kiravale_ledger::{LedgerReader, VerifiedHeader};
 use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
 use kiravale_types::encoding::{decode, encode};
@@ -19,9 +20,8 @@ use tokio::sync::{Notify, oneshot};
 use super::ancestry::ProvenHashes;
 use super::chunk::{Chunk, ChunkVerdict, RecentHead, get_recent_hash};
 use super::download::{DownloadError, run_blocking};
-use super::hedging::{CHUNK_HEDGE_FACTOR, HedgePolicy, fetch_hedged};
+use super::hedging::{HedgePolicy, fetch_hedged};
 use super::sharing::SharedChunks;
-use super::sources::{MAX_TIMEOUT, SourceSelector};
 use super::{BulkMessage, CHUNK_BYTES, CatchUpContext, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
 
@@ -43,6 +43,8 @@ pub(super) struct Requester {
     /// The highest end of a download.
     highest_position: AtomicU64,
     selector: Mutex<SourceSelector>,
+    /// The origin of the selector's times.
+    clock_origin: Instant,
     /// The requests in flight, by peer and request id.
     receivers: Mutex<HashMap<(ValidatorIndex, u64), oneshot::Sender<Response>>>,
     /// Admits chunk requests to the window in FIFO order.
@@ -64,7 +66,7 @@ pub(super) struct PendingRequest<'a> {
     requester: &'a Requester,
     pub source: ValidatorIndex,
     request_id: u64,
-    pub started_at: Instant,
+    started_at: Duration,
     recent_head: RecentHead,
     is_shared: bool,
 }
@@ -84,6 +86,7 @@ impl Requester {
             highest_head: Mutex::default(),
             highest_position: AtomicU64::default(),
             selector: Mutex::new(SourceSelector::new(committee.get_weak_quorum())),
+            clock_origin: Instant::now(),
             receivers: Mutex::default(),
             admission: tokio::sync::Mutex::default(),
             request_ended: Notify::new(),
@@ -91,7 +94,9 @@ impl Requester {
     }
 
     pub fn lock_selector(&self) -> MutexGuard<'_, SourceSelector> {
-        self.selector.lock()
+        let mut selector = self.selector.lock();
+        selector.set_time(self.clock_origin.elapsed());
+        selector
     }
 
     pub fn list_connected_peers(&self) -> Vec<ValidatorIndex> {
@@ -132,7 +137,7 @@ impl Requester {
     ) -> Option<RangeOffer> {
         let response = request.send_query(Query::Header { start_offset, byte_count }).await?;
         let (source, recent_head) = (request.source, request.recent_head.clone());
-        let (latency, requester) = (request.started_at.elapsed(), self.clone());
+        let (latency, requester) = (request.get_age(), self.clone());
         drop(request);
         let verify =
             move || requester.verify_offer(source, start_offset, byte_count, recent_head, response);
@@ -282,12 +287,12 @@ impl Requester {
         let request = self.create_request(peer, true);
         self.lock_selector().start_shared_request(peer, request.started_at);
         let chunk = request.receive_chunk(positions).await?;
-        self.lock_selector().record_shared_chunk(peer, request.started_at.elapsed());
+        self.lock_selector().record_shared_chunk(peer, request.get_age());
         Some(chunk)
     }
 
     fn create_request(&self, source: ValidatorIndex, is_shared: bool) -> PendingRequest<'_> {
-        let (started_at, recent_head) = (Instant::now(), self.get_highest_head());
+        let (started_at, recent_head) = (self.clock_origin.elapsed(), self.get_highest_head());
         // A random id cannot match a late response to a request from before a restart.
         let request_id = rand::random();
         PendingRequest { requester: self, source, request_id, started_at, recent_head, is_shared }
@@ -319,6 +324,10 @@ impl RangeOffer {
 }
 
 impl PendingRequest<'_> {
+    pub fn get_age(&self) -> Duration {
+        self.requester.clock_origin.elapsed() - self.started_at
+    }
+
     async fn receive_chunk(&self, positions: Range<Position>) -> Option<Chunk> {
         let Range { start, end } = positions;
         let response = self.send_query(Query::Chunk { start, count: end.0 - start.0 }).await?;
@@ -331,13 +340,8 @@ impl PendingRequest<'_> {
 
     async fn request_chunk(self, positions: Range<Position>, nominal_bytes: u64) -> Option<Chunk> {
         let chunk = self.receive_chunk(positions).await?;
-        let (mut selector, latency) = (self.requester.lock_selector(), self.started_at.elapsed());
-        if chunk.byte_count >= nominal_bytes / 2 && selector.is_sample(nominal_bytes, latency) {
-            selector.record_chunk_interval(self.source, self.started_at);
-            selector.record_chunk(self.source, latency);
-        } else {
-            selector.record_response(self.source, latency);
-        }
+        let mut selector = self.requester.lock_selector();
+        selector.record_own_chunk(self.source, self.started_at, chunk.byte_count, nominal_bytes);
         Some(chunk)
     }
 

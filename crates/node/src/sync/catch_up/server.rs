@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
+use kiravale_flow::download::MAX_WINDOW;
 use kiravale_ledger::LedgerReader;
 use kiravale_network::{Channel, PROTOCOL_VERSION, Transport};
 use kiravale_types::{Digest, Height, MemberId, Position};
@@ -22,7 +23,6 @@ use super::chunk::{ChunkContent, EncodedChunk};
 use super::followers::FollowerLocks;
 use super::pacing::ChunkPacer;
 use super::requests::Requester;
-use super::sources::MAX_WINDOW;
 use super::{CHUNK_BYTES, CatchUpContext, MAX_ANCESTOR_COUNT, Query, Request, Response};
 use crate::common::core_handle::CoreHandle;
 use crate::common::membership::MembershipReceiver;

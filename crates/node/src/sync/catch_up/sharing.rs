@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use kiravale_flow::download::CHUNK_HEDGE_FACTOR;
 use kiravale_types::{Digest, Position, ValidatorIndex};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use super::CHUNK_BYTES;
 use super::chunk::Chunk;
-use super::hedging::{CHUNK_HEDGE_FACTOR, wait_until_overdue};
+use super::hedging::wait_until_overdue;
 use super::requests::Requester;
 
 /// Peers may ask for the chunks of this many nominal ranges after the ledger's end.

@@ -11,8 +11,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use kiravale_consensus::Event;
+use kiravale_consensus::Status;
 use kiravale_ledger::{Ledger, LedgerOptions, RangeHeader, VerifiedRange};
 use kiravale_network::{FrameHandler, Membership, PROTOCOL_VERSION, Peer};
+use kiravale_types::ValidatorIndex;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::GovernanceEntry;
 use kiravale_types::merkle::Frontier;
