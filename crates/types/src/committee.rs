@@ -33,7 +33,11 @@ pub struct Committee {
     origin: Option<(Arc<Committee>, CommitCertificate)>,
     /// By the digest of (key, signature, message).
     verified: Arc<Mutex<GenerationalCache<()>>>,
+    check_log: Option<CheckLog>,
 }
+
+/// Receives a digest for each signature that a [`Committee`] is asked to verify, cached or not.
+pub type CheckLog = Arc<Mutex<Vec<Digest>>>;
 
 /// One validator of a [`Committee`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -62,7 +66,14 @@ impl Committee {
             validators,
             origin: None,
             verified: Arc::new(Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE))),
+            check_log: None,
         }
+    }
+
+    /// Logs the checks of this set and of later ones. A simulator whose validators share the cache counts
+    /// with it what each of them would verify.
+    pub fn start_check_log(&mut self) -> CheckLog {
+        self.check_log.insert(CheckLog::default()).clone()
     }
 
     /// Verifies that `certificate` proves the seal that retires this set, and returns the next set.
@@ -92,6 +103,7 @@ impl Committee {
             validators,
             origin: Some((self.clone(), certificate.clone())),
             verified: Arc::new(Mutex::new(GenerationalCache::new(CACHE_GENERATION_SIZE))),
+            check_log: self.check_log.clone(),
         }))
     }
 
@@ -324,6 +336,7 @@ impl Committee {
     }
 
     fn is_cached(&self, cache_key: &Digest) -> bool {
+        self.check_log.iter().for_each(|log| log.lock().push(*cache_key));
         self.verified.lock().get(cache_key).is_some()
     }
 

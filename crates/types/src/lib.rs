@@ -49,7 +49,7 @@ pub use batch::{
 pub use block::{Block, BlockDraft, BlockInputs, Cut, Entry, Header};
 pub use certificate::{CertificateError, CertifiedHead, CommitCertificate};
 pub use chain_state::{Backoff, ChainState, Mode, RejoinRecord, ValidatorRecord};
-pub use committee::{Committee, CommitteeMember};
+pub use committee::{CheckLog, Committee, CommitteeMember};
 pub use conduct::{Clearance, ConductRecord, Conviction, ReplicaConviction};
 pub use digest::Digest;
 pub use encoding::DecodeError;

@@ -53,7 +53,6 @@ pub(super) struct Submission {
 pub(super) enum ApiWork {
     Read,
     Poll,
-    Idle,
 }
 
 pub(super) struct Api {
@@ -311,7 +310,7 @@ impl Process {
             self.push_work(
                 Thread::Generator,
                 costs::GENERATE.compute_time(1, 0),
-                Work::Api(ApiWork::Idle),
+                Work::Api(ApiWork::Poll),
                 env,
             );
         }

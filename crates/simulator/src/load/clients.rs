@@ -142,12 +142,14 @@ impl Simulation {
             ClientTask::Reset(_) => {}
             ClientTask::QueryStatus(validator) => {
                 let process = self.processes[validator.as_usize()].as_ref();
-                let (delay, report) = match process {
-                    Some(process) if process.paused_tasks.is_some() => (2 * RESPONSE_TIMEOUT, None),
-                    _ => (
-                        env.get_client_delay(id, validator),
+                let stop = process.and_then(|it| it.stop.as_ref());
+                let stop_duration = stop.map_or(Duration::ZERO, |it| it.end.saturating_sub(now));
+                let (delay, report) = match stop_duration < RESPONSE_TIMEOUT {
+                    true => (
+                        stop_duration + env.get_client_delay(id, validator),
                         process.map(|it| it.report_status(now)),
                     ),
+                    false => (2 * RESPONSE_TIMEOUT, None),
                 };
                 let task = ClientTask::ReportStatus(validator, report);
                 env.scheduler.schedule_at(now + delay, Task::Client(id, task));

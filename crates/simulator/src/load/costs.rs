@@ -48,8 +48,10 @@ pub(super) const API_MESSAGE: Cost = Cost::new(0.0, 28.0, 1.0);
 pub(super) const HANDSHAKE: Cost = Cost::new(0.0, 400.0, 0.0);
 /// An item is a reply. It covers the load generator's signing, sending and verifying.
 pub(super) const GENERATE: Cost = Cost::new(0.0, 75.0, 0.0);
-/// The time of an fsync, without that of its bytes.
-pub(super) const SYNC_LATENCY: Duration = Duration::from_micros(500);
+/// An item is a packet on a network without segmentation offload, in the transport thread.
+pub(super) const HANDLE_PACKET: Cost = Cost::new(0.0, 2.5, 0.0);
+/// The same in the kernel and in the network's tunnel.
+pub(super) const TUNNEL_PACKET: Cost = Cost::new(0.0, 14.0, 0.0);
 
 impl Processor {
     /// Returns the cost of one batch verification. An item is a signature.

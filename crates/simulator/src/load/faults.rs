@@ -11,12 +11,13 @@ use kiravale_workload::{BehaviorName, ByzantineFault, FaultKind, Leadership, Tar
 
 use super::links::Endpoint;
 use super::processors::ProcessId;
+use super::stops::StopPattern;
 use super::validator::{Process, Work};
 use super::{Environment, Simulation, Task};
 use crate::world::add_branch_counts;
 
 /// The one-way delays of TCP's and TLS's handshakes and of the hellos.
-const HANDSHAKE_DELAY_COUNT: u32 = 6;
+pub(super) const HANDSHAKE_DELAY_COUNT: u32 = 6;
 
 pub(super) struct Faults {
     /// By validator.
@@ -72,11 +73,12 @@ impl Simulation {
             }
         };
         let kind = self.env.workload.faults[index].kind.clone();
+        let end = self.env.get_fault_end(index);
         for validator in targets {
             if !is_active {
                 self.faults.faulty.remove(&validator);
             }
-            self.set_fault(validator, &kind, is_active)?;
+            self.set_fault(validator, &kind, is_active, end)?;
         }
         Ok(())
     }
@@ -89,12 +91,8 @@ impl Simulation {
         disk.start_count += 1;
         let id = ProcessId { validator, start_count: disk.start_count };
         let process = Process::start(id, disk.height, std::mem::take(&mut disk.records), env);
-        for peer in self.processes.iter().flatten() {
-            for (receiver, other) in [(peer, validator), (&process, peer.id.validator)] {
-                receiver.report_connection(other, HANDSHAKE_DELAY_COUNT, Event::PeerConnected, env);
-            }
-        }
         self.processes[validator.as_usize()] = Some(process);
+        self.open_connections(validator);
     }
 
     fn kill_validator(&mut self, validator: ValidatorIndex) {
@@ -106,9 +104,10 @@ impl Simulation {
         for stream in self.clients.iter().filter_map(|client| client.find_stream(validator)) {
             self.env.reset_stream(stream);
         }
-        for peer in self.processes.iter().flatten() {
-            peer.report_connection(validator, 1, Event::PeerDisconnected, &mut self.env);
+        if process.stop.is_some() {
+            self.env.set_suspended(validator, false);
         }
+        self.close_connections(validator);
     }
 
     /// Resolves the targets of the fault with `index`, and schedules its end.
@@ -130,9 +129,8 @@ impl Simulation {
         let targets = context.resolve_selectors(&fault.target, &mut env.scheduler.rng)?;
         faults.faulty.extend(&targets);
         faults.labels.extend(fault.label.clone().map(|label| (label, targets.clone())));
-        let duration = fault.duration_s.0.min(env.workload.duration_s.0 - fault.at_s.0);
         let task = Task::Fault(FaultTask::End(index, targets.clone()));
-        env.scheduler.schedule_at(env.scheduler.get_now() + duration, task);
+        env.scheduler.schedule_at(env.get_fault_end(index), task);
         Ok(targets)
     }
 
@@ -141,6 +139,7 @@ impl Simulation {
         validator: ValidatorIndex,
         kind: &FaultKind,
         is_active: bool,
+        end: Duration,
     ) -> Result<()> {
         let env = &mut self.env;
         let select_delay = |delay: Duration| if is_active { delay } else { Duration::ZERO };
@@ -152,14 +151,27 @@ impl Simulation {
                     select_delay(added_delay_ms.as_milliseconds());
             }
             (FaultKind::RotateKey {}, _) if is_active => self.propose_rotation(validator),
-            (FaultKind::RotateKey {}, _) | (_, None) => {}
-            (FaultKind::Pause {}, Some(process)) if is_active => {
-                process.paused_tasks.get_or_insert_default();
+            (FaultKind::Pause {}, _) if is_active => self.stop_process(validator, end),
+            (&FaultKind::Flap { down_s, up_s: Some(up_s) }, _) if is_active => {
+                self.repeat_stops(validator, Box::new(StopPattern::Flap { down_s, up_s }), end)
             }
-            (FaultKind::Pause {}, Some(process)) => {
-                let tasks = process.paused_tasks.take().unwrap_or_default();
-                tasks.into_iter().try_for_each(|task| self.run_task(task))?;
+            (FaultKind::SlowCpu { cpu_percent_of_normal_use: percent }, _) if is_active => {
+                let allowed_cores = env.compute_recent_cores(validator) * percent.0 / 100.0;
+                let allowed_time = env.processors.get_process_time(validator);
+                self.repeat_stops(
+                    validator,
+                    Box::new(StopPattern::Throttle { allowed_cores, allowed_time }),
+                    end,
+                )
             }
+            (
+                FaultKind::RotateKey {}
+                | FaultKind::Pause {}
+                | FaultKind::Flap { .. }
+                | FaultKind::SlowCpu { .. },
+                _,
+            )
+            | (_, None) => {}
             (FaultKind::SlowDisk { fsync_delay_ms }, Some(process)) => {
                 process.log.fsync_delay = select_delay(fsync_delay_ms.as_milliseconds());
             }
@@ -176,9 +188,18 @@ impl Simulation {
     }
 }
 
+impl Environment {
+    fn get_fault_end(&self, index: usize) -> Duration {
+        let fault = &self.workload.faults[index];
+        let offset =
+            fault.at_s.0.saturating_add(fault.duration_s.0).min(self.workload.duration_s.0);
+        self.get_now() - self.get_offset() + offset
+    }
+}
+
 impl Process {
     /// Reports a change of the connection to `peer` after `delay_count` one-way delays.
-    fn report_connection(
+    pub(super) fn report_connection(
         &self,
         peer: ValidatorIndex,
         delay_count: u32,
@@ -187,7 +208,7 @@ impl Process {
     ) {
         let [source, destination] = [peer, self.id.validator].map(Endpoint::Validator);
         let time = env.get_now() + delay_count * env.links.get_delay(source, destination);
-        self.set_timer(time, Work::Report(Box::new(build_event(peer))), env);
+        self.set_timer(time, Work::ReportConnection(Box::new(build_event(peer))), env);
     }
 }
 

@@ -6,7 +6,6 @@
 //! buffer. Clients are at their member's site, and their own links have no limit.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,10 +16,11 @@ use kiravale_workload::Workload;
 use super::api::{ServerMessage, Upload};
 use super::clients::Stream;
 use super::resource::SharedResource;
+use super::validator::{Query, Response};
 use super::{LoadScheduler, Task};
 
 /// The queue of the router before a downlink.
-const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
+pub(super) const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
 /// The pace of the uplink's scheduler, as a fraction of the link's speed.
 const UPLINK_UTILIZATION: f64 = 0.95;
 /// A validator has measured its link once that has had this backlog for [`MEASUREMENT_DURATION`].
@@ -55,11 +55,17 @@ pub(super) enum Content {
     /// With the validator set of their sender.
     Messages(Vec<Rc<Message>>, u64),
     /// With the time when it is due to be sent.
-    Batch(Batch, Route, u64, Duration),
-    /// Asks for the blocks above this height.
-    DownloadRequest(usize),
-    /// The blocks with these indexes in the ledger.
-    Blocks(Range<usize>),
+    Batch(Rc<(Batch, Route)>, u64, Duration),
+    /// With the id of the request.
+    DownloadRequest(u64, Query),
+    DownloadResponse(u64, Response),
+    /// Asks for the frames that a full socket has dropped.
+    ResendRequest {
+        frame_count: usize,
+        byte_count: usize,
+    },
+    /// That many frames, over TCP.
+    Resent(usize),
     FromClient(Rc<Stream>, Upload),
     ToClient(Rc<Stream>, ServerMessage),
 }
@@ -94,6 +100,8 @@ pub(super) struct Links {
     pub(super) traffic: BTreeMap<&'static str, [u64; 2]>,
     /// The bytes so far with headers and parity, indexed as `links`.
     pub(super) wire_bytes: Vec<[u64; 2]>,
+    /// By validator: the same for the control frames that it has sent, and their packets.
+    pub(super) control_traffic: Vec<[u64; 2]>,
 }
 
 #[derive(Default, Clone)]
@@ -107,6 +115,14 @@ struct LinkMeterModel {
 }
 
 impl Frame {
+    pub(super) fn is_control(&self) -> bool {
+        matches!(self.content, Content::Messages(..))
+    }
+
+    pub(super) fn is_datagram(&self) -> bool {
+        matches!(self.content, Content::Messages(..) | Content::Batch(..))
+    }
+
     fn is_cancelled(&self) -> bool {
         match &self.content {
             Content::FromClient(stream, _) | Content::ToClient(stream, _) => stream.is_closed.get(),
@@ -142,6 +158,7 @@ impl Links {
             has_parity: topology.loss_percent.0 > 0.0,
             arrival_times: vec![vec![Duration::ZERO; count]; count],
             traffic: BTreeMap::new(),
+            control_traffic: vec![[0; 2]; count],
             wire_bytes: vec![[0; 2]; count],
         }
     }
@@ -209,7 +226,7 @@ impl Links {
         if cost.is_zero() {
             return self.leave_link(id, frame, now, scheduler);
         }
-        if matches!(frame.content, Content::Messages(..)) {
+        if matches!(frame.content, Content::Messages(..) | Content::ResendRequest { .. }) {
             let buffer_delay = if id.is_uplink { Duration::ZERO } else { MAX_BUFFER_DELAY };
             let buffered_until = now + link.get_backlog(now).min(buffer_delay);
             let time = link.preempt_queues(cost, now).max(buffered_until);
@@ -217,7 +234,10 @@ impl Links {
         }
         let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
             Endpoint::Validator(peer) => match frame.content {
-                Content::Batch(_, Route::Answer, ..) => 3 * peer.as_usize() + 1,
+                Content::Batch(ref batch, ..) if batch.1 == Route::Answer => {
+                    3 * peer.as_usize() + 1
+                }
+                Content::Resent(_) => 3 * peer.as_usize() + 1,
                 Content::Batch(..) if id.is_uplink => 0,
                 Content::Batch(..) => 3 * peer.as_usize(),
                 _ => 3 * peer.as_usize() + 2,
@@ -231,6 +251,25 @@ impl Links {
         };
         link.insert_item(queue_index, (cost, frame), get_rank, now);
         self.schedule_wake_up(id, scheduler);
+    }
+
+    /// Stops or resumes the scheduler of the uplink of `validator`.
+    pub(super) fn set_suspended(
+        &mut self,
+        validator: ValidatorIndex,
+        is_suspended: bool,
+        scheduler: &mut LoadScheduler,
+    ) {
+        let (id, queues) = (LinkId { validator, is_uplink: true }, 0..3 * self.links.len() + 1);
+        self.get_link(id).set_suspended(queues, is_suspended, scheduler.get_now());
+        self.schedule_wake_up(id, scheduler);
+    }
+
+    /// Counts the packets of `frame`. The parity of a small frame shares a datagram with a later one.
+    pub(super) fn count_packets(&self, frame: &Frame) -> usize {
+        let packet_count = frame.byte_count.div_ceil(PACKET_PAYLOAD_BYTES).max(1);
+        let has_parity = self.has_parity && frame.is_datagram() && packet_count > 3;
+        packet_count + usize::from(has_parity) * packet_count.div_ceil(PACKETS_PER_PARITY)
     }
 
     pub(super) fn poll_link(&mut self, id: LinkId, scheduler: &mut LoadScheduler) {
@@ -255,6 +294,12 @@ impl Links {
         let wire_bytes = self.compute_wire_bytes(&frame);
         self.wire_bytes[id.validator.as_usize()][usize::from(id.is_uplink)] += wire_bytes as u64;
         if id.is_uplink {
+            if frame.is_control() {
+                let packet_count = self.count_packets(&frame);
+                let [total_bytes, total_count] = &mut self.control_traffic[id.validator.as_usize()];
+                *total_bytes += wire_bytes as u64;
+                *total_count += packet_count as u64;
+            }
             if matches!(frame.destination, Endpoint::Client(_)) {
                 let meter = &mut self.meters[id.validator.as_usize()];
                 meter.replies.push_back((time, wire_bytes));
@@ -303,9 +348,8 @@ impl Links {
     fn compute_wire_bytes(&self, frame: &Frame) -> usize {
         let packet_count = frame.byte_count.div_ceil(PACKET_PAYLOAD_BYTES).max(1);
         let byte_count = frame.byte_count + packet_count * PACKET_HEADER_BYTES;
-        let is_datagram = matches!(frame.content, Content::Messages(..) | Content::Batch(..));
-        let parity_count =
-            usize::from(self.has_parity && is_datagram) * packet_count.div_ceil(PACKETS_PER_PARITY);
+        let parity_count = usize::from(self.has_parity && frame.is_datagram())
+            * packet_count.div_ceil(PACKETS_PER_PARITY);
         byte_count + byte_count * parity_count / packet_count
     }
 

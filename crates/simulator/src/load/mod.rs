@@ -20,6 +20,7 @@ mod requests;
 mod resource;
 mod rotation;
 mod settings;
+mod stops;
 mod validator;
 
 use std::collections::HashMap;
@@ -29,7 +30,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kiravale_consensus::Phase;
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Batch, Committee, Digest, Mode, SecretKey, ValidatorIndex, ValidatorSet};
+use kiravale_types::{
+    Batch, CheckLog, Committee, Digest, Mode, SecretKey, ValidatorIndex, ValidatorSet,
+};
 use kiravale_workload::{Arrival, FaultKind, Schedule, Workload};
 
 use self::clients::{Client, ClientTask};
@@ -39,13 +42,16 @@ pub use self::fault_search::FaultScenario;
 use self::faults::{FaultTask, Faults};
 pub use self::item::Kind;
 use self::ledger::SharedLedger;
-use self::links::{ClientId, Content, Endpoint, Frame, LinkId, Links};
+use self::links::{ClientId, Content, Endpoint, Frame, LinkId, Links, MAX_BUFFER_DELAY};
 pub use self::processors::Thread;
 use self::processors::{ProcessId, Processors};
 use self::recorder::Recorder;
-pub use self::report::{Draw, IntervalReport, Latencies, LoadReport, ModeSwitch, Table};
+pub use self::report::{
+    ControlRates, Draw, IntervalReport, Latencies, LoadReport, ModeSwitch, Table,
+};
 use self::requests::RequestFactory;
 pub use self::settings::LoadSettings;
+use self::stops::StopTask;
 use self::validator::{Process, Work};
 use crate::scheduler::Scheduler;
 use crate::world::{add_branch_counts, get_consortium};
@@ -62,9 +68,12 @@ enum Task {
     PollLink(LinkId),
     EnterLink(LinkId, Frame),
     Deliver(Frame),
+    /// The frames before this one, which an emulated downlink has dropped, have arrived.
+    Drop(Frame),
     Finish(ProcessId, Work),
     Client(ClientId, ClientTask),
     Fault(FaultTask),
+    Stop(StopTask),
     TakeSample,
 }
 
@@ -99,6 +108,10 @@ struct Environment {
     forgers: ValidatorSet,
     /// Of their batches, by digest.
     batch_validity: HashMap<Digest, bool>,
+    /// The signatures that the running core has had verified.
+    check_log: CheckLog,
+    /// The sender and the bytes of each batch that the running work has taken from its session.
+    consumed_batches: Vec<(ValidatorIndex, usize)>,
 }
 
 /// Runs `workload` from the time at which the cluster is in its normal mode until every request
@@ -119,6 +132,7 @@ pub fn run_workload(
         }
         simulation.start_coalition(strategy, members);
     }
+    simulation.start_steal_time();
     let Simulation { env, faults, .. } = &mut simulation;
     let end = env.get_now() + env.workload.duration_s.0;
     env.start_recording();
@@ -143,7 +157,9 @@ impl Simulation {
             Arc::unwrap_or_clone(get_consortium(validator_count, workload.clients.count));
         // The ledger id determines the leaders and the draws.
         consortium.genesis.name = format!("seed {}", workload.seed);
-        consortium.committee = Arc::new(Committee::new(&consortium.genesis));
+        let mut committee = Committee::new(&consortium.genesis);
+        let check_log = committee.start_check_log();
+        consortium.committee = Arc::new(committee);
         let consortium = Arc::new(consortium);
         let arrivals = Schedule::generate(&workload)?.arrivals;
         let mut env = Environment {
@@ -153,12 +169,14 @@ impl Simulation {
             disk_idle_times: vec![Duration::ZERO; validator_count],
             ledger: SharedLedger::new(consortium.committee.clone(), arrivals.len()),
             requests: RequestFactory::new(consortium.clone()),
-            recorder: Recorder::default(),
+            recorder: Recorder::new(validator_count),
             coalition: Coalition::default(),
             rotated_keys: Vec::new(),
             eager_proposers,
             forgers: ValidatorSet::default(),
             batch_validity: HashMap::new(),
+            check_log,
+            consumed_batches: Vec::new(),
             settings: settings.clone(),
             workload,
             arrivals,
@@ -212,18 +230,62 @@ impl Simulation {
                 }
             }
             Task::PollLink(link) => env.links.poll_link(link, &mut env.scheduler),
-            Task::EnterLink(link, frame) => env.links.enter_link(link, frame, &mut env.scheduler),
+            Task::EnterLink(link, frame) => self.enter_downlink(link, frame),
+            Task::Drop(frame) => self.drop_frame(frame),
             Task::Deliver(frame) => self.deliver_frame(frame),
-            Task::Finish(id, work) => match &mut self.processes[id.validator.as_usize()] {
-                Some(Process { paused_tasks: Some(tasks), .. }) => {
-                    tasks.push(Task::Finish(id, work))
-                }
-                Some(process) if process.id == id => process.finish_work(work, env)?,
-                _ => {}
-            },
+            Task::Finish(id, work) => self.finish_work(id, work)?,
             Task::Client(id, task) => self.run_client_task(id, task),
             Task::Fault(task) => self.run_fault_task(task)?,
+            Task::Stop(task) => self.run_stop_task(task)?,
             Task::TakeSample => env.take_sample(),
+        }
+        Ok(())
+    }
+
+    /// On a shared machine the network is emulated inside the processes, as in `kiravale bench`. A stopped
+    /// one then holds the frames that it has in flight, and its downlink carries nothing new. It then gets all that
+    /// has arrived at once, and drops the datagrams that exceed its queue.
+    fn enter_downlink(&mut self, link: LinkId, frame: Frame) {
+        for endpoint in [frame.source, frame.destination] {
+            if let Endpoint::Validator(validator) = endpoint
+                && self.env.settings.shared_machine
+                && let Some(Process { stop: Some(stop), .. }) =
+                    &mut self.processes[validator.as_usize()]
+                && !stop.is_disconnected
+            {
+                return stop.tasks.push(Task::EnterLink(link, frame));
+            }
+        }
+        let (now, env) = (self.env.get_now(), &mut self.env);
+        if env.settings.shared_machine
+            && frame.is_datagram()
+            && env.links.get_backlog(link, now) > MAX_BUFFER_DELAY
+        {
+            return env.scheduler.schedule_at(now + MAX_BUFFER_DELAY, Task::Drop(frame));
+        }
+        env.links.enter_link(link, frame, &mut env.scheduler);
+    }
+
+    fn drop_frame(&mut self, frame: Frame) {
+        if let (Endpoint::Validator(sender), Endpoint::Validator(receiver)) =
+            (frame.source, frame.destination)
+            && let Some(process) =
+                self.processes[receiver.as_usize()].as_ref().filter(|it| it.is_connected())
+        {
+            process.drop_frame(sender, frame, &mut self.env);
+        }
+    }
+
+    fn finish_work(&mut self, id: ProcessId, work: Work) -> Result<()> {
+        match self.processes[id.validator.as_usize()].as_mut().filter(|it| it.id == id) {
+            Some(Process { stop: Some(stop), .. }) => stop.tasks.push(Task::Finish(id, work)),
+            Some(process) => process.finish_work(work, &mut self.env)?,
+            None => {}
+        }
+        while let Some((sender, byte_count)) = self.env.consumed_batches.pop() {
+            if let Some(sender) = &mut self.processes[sender.as_usize()] {
+                sender.acknowledge_batch(id.validator, byte_count, &mut self.env);
+            }
         }
         Ok(())
     }
@@ -236,23 +298,23 @@ impl Simulation {
             }
             return;
         };
-        if let Some(Process { paused_tasks: Some(tasks), .. }) =
-            &mut self.processes[receiver.as_usize()]
-        {
-            return tasks.push(Task::Deliver(frame));
+        let process = self.processes[receiver.as_usize()].as_mut();
+        if let Endpoint::Validator(sender) = frame.source {
+            if let Some(process) = process.filter(|process| process.is_connected()) {
+                process.receive_frame(sender, frame, env);
+            }
+            return;
         }
-        if let (Endpoint::Validator(sender), Content::Batch(..)) = (frame.source, &frame.content)
-            && let Some(sender) = &mut self.processes[sender.as_usize()]
-        {
-            sender.acknowledge_batch(receiver, frame.byte_count, env);
-        }
-        let is_refused = env.coalition.refuses_clients
-            && env.coalition.contains(receiver)
-            && matches!(frame.source, Endpoint::Client(_));
-        if !is_refused && let Some(process) = &mut self.processes[receiver.as_usize()] {
-            process.receive_frame(frame, env);
-        } else if let Content::FromClient(stream, _) = frame.content {
-            env.reset_stream(stream);
+        let is_refused = env.coalition.refuses_clients && env.coalition.contains(receiver);
+        match (process, frame.content) {
+            (Some(Process { stop: Some(stop), .. }), content) => {
+                stop.tasks.push(Task::Deliver(Frame { content, ..frame }))
+            }
+            (Some(process), Content::FromClient(stream, upload)) if !is_refused => {
+                process.receive_upload(stream, upload, env)
+            }
+            (_, Content::FromClient(stream, _)) => env.reset_stream(stream),
+            _ => {}
         }
     }
 
@@ -270,6 +332,11 @@ impl Simulation {
 impl Environment {
     fn get_now(&self) -> Duration {
         self.scheduler.get_now()
+    }
+
+    fn set_suspended(&mut self, validator: ValidatorIndex, is_suspended: bool) {
+        self.processors.set_suspended(validator, is_suspended, &mut self.scheduler);
+        self.links.set_suspended(validator, is_suspended, &mut self.scheduler);
     }
 
     /// Queues `byte_count` bytes for the disk of `validator`, and returns when they are written.

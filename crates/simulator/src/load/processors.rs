@@ -25,20 +25,31 @@ pub enum Thread {
     Api,
     /// The clients of one member. It runs only on a machine that all validators share.
     Generator,
+    /// The kernel and the network's tunnel, for the packets that arrive.
+    KernelInput,
+    /// The same for those that leave.
+    KernelOutput,
     /// The only kind with several workers, whose queues follow its own.
     Verification,
 }
 
 impl Thread {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 9] = [
         Self::Transport,
         Self::Core,
         Self::VoteLog,
         Self::Ledger,
         Self::Api,
         Self::Generator,
+        Self::KernelInput,
+        Self::KernelOutput,
         Self::Verification,
     ];
+
+    /// Returns whether it is a thread of the validator's process.
+    pub(super) fn is_in_process(self) -> bool {
+        !matches!(self, Self::Generator | Self::KernelInput | Self::KernelOutput)
+    }
 }
 
 /// Names one lifetime of a validator. Its work is void after a crash.
@@ -90,6 +101,26 @@ impl Processors {
         self.schedule_wake_up(machine_index, scheduler);
     }
 
+    /// Stops or resumes the threads of `validator`. The load generator goes on.
+    pub(super) fn set_suspended(
+        &mut self,
+        validator: ValidatorIndex,
+        is_suspended: bool,
+        scheduler: &mut LoadScheduler,
+    ) {
+        let machine_index = validator.as_usize() % self.machines.len();
+        let (first, generator) = (validator.as_usize() * WORKER_COUNT, Thread::Generator as usize);
+        for workers in [first..first + generator, first + generator + 1..first + WORKER_COUNT] {
+            self.machines[machine_index].set_suspended(workers, is_suspended, scheduler.get_now());
+        }
+        self.schedule_wake_up(machine_index, scheduler);
+    }
+
+    /// Returns the processor time that the processes of `validator` have been charged.
+    pub(super) fn get_process_time(&self, validator: ValidatorIndex) -> Duration {
+        sum_process_time(&self.times[validator.as_usize()])
+    }
+
     /// Removes finished work. After the last, it schedules the machine's next wake-up.
     pub(super) fn pop_finished(
         &mut self,
@@ -112,4 +143,9 @@ impl Processors {
             scheduler.schedule_at(time, Task::PollMachine(machine_index));
         }
     }
+}
+
+/// Sums those of `times`, which is by thread, that belong to the validator's process.
+pub(super) fn sum_process_time(times: &[Duration; Thread::ALL.len()]) -> Duration {
+    Thread::ALL.into_iter().filter(|it| it.is_in_process()).map(|it| times[it as usize]).sum()
 }

@@ -8,13 +8,15 @@ use kiravale_consensus::{Action, Message, Status};
 use kiravale_types::{Digest, Epoch, Mode, ValidatorIndex, VoteKind};
 
 use super::links::LinkId;
-use super::processors::Thread;
-use super::report::{Draw, IntervalReport, Latencies, LoadReport, ModeSwitch};
+use super::processors::{Thread, sum_process_time};
+use super::report::{ControlRates, Draw, IntervalReport, Latencies, LoadReport, ModeSwitch};
 use super::requests::RequestIndex;
 use super::{Environment, Task};
 use crate::BranchCounts;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The period over which `slow_cpu` measures the normal use.
+const RECENT_DURATION: Duration = Duration::from_secs(10);
 
 /// Its times count from `origin`.
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub(super) struct Recorder {
     /// Time 0 of the workload, once the validators have started.
     pub(super) origin: Option<Duration>,
     pub(super) branch_counts: BranchCounts,
+    /// By validator: the signatures of control messages that its core has verified.
+    pub(super) check_counts: Vec<u64>,
     /// By request. `Duration::MAX` until it has a certificate.
     certificate_times: Vec<Duration>,
     certified_count: usize,
@@ -53,12 +57,18 @@ struct Sample {
     height: usize,
     traffic: BTreeMap<&'static str, [u64; 2]>,
     wire_bytes: Vec<[u64; 2]>,
+    control_traffic: Vec<[u64; 2]>,
+    check_counts: Vec<u64>,
     processor_times: Vec<[Duration; Thread::ALL.len()]>,
     /// The longest of any downlink, and of any uplink.
     link_backlogs: [Duration; 2],
 }
 
 impl Recorder {
+    pub(super) fn new(validator_count: usize) -> Self {
+        Self { check_counts: vec![0; validator_count], ..Self::default() }
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.certified_count == self.certificate_times.len()
     }
@@ -79,6 +89,16 @@ impl Environment {
     /// Returns the time since time 0 of the workload.
     pub(super) fn get_offset(&self) -> Duration {
         self.recorder.origin.map_or(Duration::ZERO, |origin| self.get_now() - origin)
+    }
+
+    /// Returns the cores that `validator` has used in the last [`RECENT_DURATION`] of the workload.
+    pub(super) fn compute_recent_cores(&self, validator: ValidatorIndex) -> f64 {
+        let offset = self.get_offset();
+        let mut samples = self.recorder.samples.range(offset.saturating_sub(RECENT_DURATION)..);
+        let (start, sample) = samples.next().expect("each second has a sample");
+        let time = self.processors.get_process_time(validator)
+            - sum_process_time(&sample.processor_times[validator.as_usize()]);
+        time.as_secs_f64() / (offset - *start).max(SAMPLE_INTERVAL).as_secs_f64()
     }
 
     /// Records the new epoch and the VRF proofs, if any, in a round of the core of `validator`.
@@ -142,6 +162,8 @@ impl Environment {
             height: self.ledger.blocks.len(),
             traffic: self.links.traffic.clone(),
             wire_bytes: self.links.wire_bytes.clone(),
+            control_traffic: self.links.control_traffic.clone(),
+            check_counts: self.recorder.check_counts.clone(),
             processor_times: self.processors.times.clone(),
             link_backlogs,
         };
@@ -235,8 +257,20 @@ impl Environment {
         });
         let gaps = recorder.commit_gaps.iter();
         let gaps = gaps.filter(|&&(end, gap)| end > interval.start && end - gap < interval.end);
-        let validator_threads =
-            Thread::ALL.into_iter().filter(|&thread| thread != Thread::Generator);
+        let validator_threads = Thread::ALL.into_iter().filter(|thread| thread.is_in_process());
+        let count_control = |validator: usize| {
+            let [before, after] = [first, last].map(|sample| {
+                let [byte_count, packet_count] = sample.control_traffic[validator];
+                [byte_count, packet_count, sample.check_counts[validator]]
+            });
+            [0, 1, 2].map(|index| after[index] - before[index])
+        };
+        let control_counts =
+            Vec::from_iter((0..validator_count).map(count_control).filter(|it| it[0] > 0));
+        let compute_mean = |index: usize| {
+            let sum: u64 = control_counts.iter().map(|counts| counts[index]).sum();
+            sum as f64 / control_counts.len().max(1) as f64 / duration_s
+        };
         IntervalReport {
             start_s: interval.start.as_secs_f64(),
             end_s: interval.end.as_secs_f64(),
@@ -258,6 +292,11 @@ impl Environment {
             uplink_mbit_s: list_link_rates(1),
             link_backlogs_ms: last.link_backlogs.map(|backlog| 1e3 * backlog.as_secs_f64()),
             traffic: traffic.collect(),
+            control: ControlRates {
+                mbit_s: 8e-6 * compute_mean(0),
+                packets_per_s: compute_mean(1),
+                checks_per_s: compute_mean(2),
+            },
         }
     }
 }

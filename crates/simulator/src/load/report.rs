@@ -72,6 +72,18 @@ pub struct IntervalReport {
     pub link_backlogs_ms: [f64; 2],
     /// By kind, from all senders: messages per second, and Mbit/s without headers and parity.
     pub traffic: BTreeMap<&'static str, [f64; 2]>,
+    pub control: ControlRates,
+}
+
+/// The control traffic of one validator, as the mean over those that sent any in the period.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct ControlRates {
+    /// What it sends, with headers and parity.
+    pub mbit_s: f64,
+    /// The packets of that.
+    pub packets_per_s: f64,
+    /// The signatures and VRF proofs that its core verifies, except those of batches and cached ones.
+    pub checks_per_s: f64,
 }
 
 /// Quantiles of the time from a request's arrival to its certificate. A request without one has an
@@ -226,9 +238,10 @@ impl IntervalReport {
     }
 
     /// Returns the title and the text of each column.
-    fn list_cells(&self) -> [(&'static str, String); 11] {
+    fn list_cells(&self) -> [(&'static str, String); 12] {
         let find_max = |values: &[f64]| values.iter().copied().fold(0.0, f64::max);
         let (cores, [down_ms, up_ms]) = (&self.validator_cores, self.link_backlogs_ms);
+        let ControlRates { mbit_s, packets_per_s, checks_per_s } = self.control;
         let (down, up) = (find_max(&self.downlink_mbit_s), find_max(&self.uplink_mbit_s));
         [
             ("period", self.format_period()),
@@ -245,6 +258,10 @@ impl IntervalReport {
             ),
             ("max Mbit/s down / up", format!("{down:.0} / {up:.0}")),
             ("backlog ms down / up", format!("{down_ms:.0} / {up_ms:.0}")),
+            (
+                "control Mbit/s, packets/s, checks/s",
+                format!("{mbit_s:.1}, {packets_per_s:.0}, {checks_per_s:.0}"),
+            ),
         ]
     }
 }

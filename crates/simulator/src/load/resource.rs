@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 /// Serves the first item of each of its k non-empty queues, at `min(1, server_count / k)` of full
@@ -17,7 +18,9 @@ pub(super) struct SharedResource<T> {
     /// In the future while preempting work occupies the resource.
     updated_at: Duration,
     queues: Vec<VecDeque<(Duration, T)>>,
-    /// For each non-empty queue, the `service_ns` at which its first item ends, and its index.
+    /// By queue.
+    suspended: Vec<bool>,
+    /// For each non-empty queue that is not suspended, the `service_ns` at which its first item ends, and its index.
     heads: BinaryHeap<Reverse<(u64, usize)>>,
     /// The earliest time returned by [`SharedResource::take_wake_time`] that has not passed.
     wake_at: Option<Duration>,
@@ -34,6 +37,7 @@ impl<T> SharedResource<T> {
             service_ns: 0.0,
             updated_at: Duration::ZERO,
             queues: Vec::new(),
+            suspended: Vec::new(),
             heads: BinaryHeap::new(),
             wake_at: None,
             remaining_ns: 0.0,
@@ -57,7 +61,7 @@ impl<T> SharedResource<T> {
         if self.queues.len() <= queue_index {
             self.queues.resize_with(queue_index + 1, VecDeque::new);
         }
-        if self.is_idle(queue_index) {
+        if self.is_idle(queue_index) && self.suspended.get(queue_index) != Some(&true) {
             self.start_service(queue_index, self.service_ns as u64, cost);
         }
         let queue = &mut self.queues[queue_index];
@@ -73,6 +77,36 @@ impl<T> SharedResource<T> {
         self.advance_time(now);
         self.updated_at += cost;
         self.updated_at
+    }
+
+    /// Stops or resumes the service of the queues with `indexes`, which are all in the other state.
+    pub(super) fn set_suspended(
+        &mut self,
+        indexes: Range<usize>,
+        is_suspended: bool,
+        now: Duration,
+    ) {
+        self.advance_time(now);
+        self.suspended.resize(self.suspended.len().max(indexes.end), false);
+        self.suspended[indexes.clone()].fill(is_suspended);
+        if !is_suspended {
+            for index in indexes {
+                if let Some(&(cost, _)) = self.queues.get(index).and_then(VecDeque::front) {
+                    self.start_service(index, self.service_ns as u64, cost);
+                }
+            }
+            return;
+        }
+        for Reverse((end_ns, index)) in std::mem::take(&mut self.heads) {
+            if indexes.contains(&index) {
+                let weight = self.get_weight(index);
+                self.active_weight -= weight;
+                let remaining_ns = end_ns.saturating_sub(self.service_ns as u64) * weight;
+                self.queues[index][0].0 = Duration::from_nanos(remaining_ns);
+            } else {
+                self.heads.push(Reverse((end_ns, index)));
+            }
+        }
     }
 
     /// Removes an item whose service has ended. The next one of its queue needs no service if it
@@ -184,6 +218,20 @@ mod tests {
     #[test]
     fn a_queue_is_served_in_proportion_to_its_weight() {
         assert_eq!(list_end_times(1.0, 0, &[(0, 40), (4, 40)]), [80, 50]);
+    }
+
+    #[test]
+    fn a_suspended_queue_leaves_its_share_to_the_others_and_keeps_its_progress() {
+        let (mut resource, ms) = (SharedResource::new(1.0, Vec::new()), Duration::from_millis);
+        (0..2).for_each(|index| resource.push_item(index, ms(10), index, ms(0)));
+        resource.set_suspended(0..1, true, ms(4));
+        for (expected_index, expected_ms) in [(1, 12), (0, 28)] {
+            let now = resource.take_wake_time().unwrap();
+            assert_eq!(now.as_millis(), expected_ms);
+            assert_eq!(resource.pop_finished(now, |_| false), Some(expected_index));
+            assert_eq!(resource.take_wake_time(), None);
+            resource.set_suspended(0..1, false, ms(20));
+        }
     }
 
     #[test]

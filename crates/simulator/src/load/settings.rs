@@ -3,7 +3,7 @@
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
-use clap::Parser;
+use clap::{ArgAction, Parser, value_parser};
 use kiravale_workload::{NonNegative, Workload};
 
 use super::Processor;
@@ -24,11 +24,29 @@ pub struct LoadSettings {
     #[arg(long, value_enum, default_value_t)]
     pub processor: Processor,
     /// Multiplies the processor time of every operation.
-    #[arg(long, default_value_t = 1.0, value_parser = parse_factor)]
+    #[arg(long, default_value_t = 1.0, default_value_if("virtual_machines", "true", "1.3"), value_parser = parse_factor)]
     pub cost_scale: f64,
     /// The write rate of each validator's disk.
     #[arg(long, default_value = "650")]
     pub disk_mb_s: NonZeroU32,
+    /// Sets `--cost-scale`, `--fsync-us`, `--steal-percent` and `--tunnel` to the values of the virtual machines of the measurements.
+    #[arg(long, conflicts_with = "shared_machine")]
+    pub virtual_machines: bool,
+    /// The time of an fsync, without that of its bytes.
+    #[arg(long, default_value_t = 250, default_value_if("virtual_machines", "true", "2000"))]
+    pub fsync_us: u32,
+    /// The time that the host takes from the worst machine. The others lose less, and most very little.
+    #[arg(long, default_value_t = 0, default_value_if("virtual_machines", "true", "47"), value_parser = value_parser!(u8).range(..100))]
+    pub steal_percent: u8,
+    /// Charges each packet for the kernel and for a tunnel on the validator's cores.
+    #[arg(long, action = ArgAction::Set, default_value_t = false, default_value_if("virtual_machines", "true", "true"))]
+    pub tunnel: bool,
+    /// The mean length of one burst of steal time.
+    #[arg(long, default_value = "5")]
+    pub steal_burst_ms: NonZeroU16,
+    /// The receive buffer of each validator's UDP socket.
+    #[arg(long, default_value_t = 4096)]
+    pub socket_buffer_kib: u32,
     /// Each validator's `uplink_mbit_s`, if it differs from the speed of its link.
     #[arg(long)]
     pub configured_mbit_s: Option<NonZeroU32>,

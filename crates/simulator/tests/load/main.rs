@@ -3,9 +3,11 @@
 mod coalitions;
 mod fault_search;
 mod known_issues;
+mod machine_model;
 mod overload;
 mod rotation;
 mod search;
+mod slow_machines;
 mod stalls;
 
 use std::path::{Path, PathBuf};

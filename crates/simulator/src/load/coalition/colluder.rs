@@ -89,7 +89,7 @@ impl Process {
             let mut item = item.clone();
             for _ in 0..env.coalition.falsify_item(actor, peer, &mut item) {
                 if time > actor.now {
-                    self.set_timer(time, Work::ReleaseOutput(peer, item.clone()), env);
+                    self.set_timer(time, Work::ReleaseOutput(peer, Box::new(item.clone())), env);
                 } else {
                     self.queue_item([peer], &item, env);
                 }
@@ -115,7 +115,7 @@ impl Process {
         }
         match env.coalition.schedule_input(self.get_actor(env), peer, item.get_kind(peer)) {
             Some(time) if time > env.get_now() => {
-                self.set_timer(time, Work::Report(Box::new(item.into_event(peer))), env)
+                self.set_timer(time, Work::ReleaseInput(Box::new(item.into_event(peer))), env)
             }
             Some(_) => self.push_event(item.into_event(peer), env),
             None => {}

@@ -6,7 +6,8 @@ use kiravale_consensus::{
     Action, Adversary, Backlogs, Config, Event, Message, Now, Recipient, Record, RecoveredState,
     Route, Status, Validator,
 };
-use kiravale_types::{Timestamp, ValidatorIndex};
+use kiravale_flow::download::CatchUpGoal;
+use kiravale_types::{GenerationalCache, Timestamp, ValidatorIndex};
 
 use super::ledger_thread::LedgerWork;
 use super::{Process, Work};
@@ -22,6 +23,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(2);
 const ROUNDS_PER_PACING_INTERVAL: u32 = 14;
 /// The shortest time between two `Event::Backlog`.
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(20);
+/// Of a committee's cache of verified signatures.
+const CACHE_GENERATION_SIZE: usize = 8192;
 
 pub(in crate::load) struct CoreThread {
     pub(in crate::load) validator: Validator,
@@ -45,6 +48,8 @@ pub(in crate::load) struct CoreThread {
     pub(super) input_backlog: Duration,
     /// `None` during a round.
     idle_since: Option<Duration>,
+    /// What its own committee would have cached. The simulated validators share one.
+    verified: GenerationalCache<()>,
 }
 
 impl CoreThread {
@@ -66,12 +71,25 @@ impl CoreThread {
             next_backlog_at: time,
             input_backlog: Duration::ZERO,
             idle_since: Some(time),
+            verified: GenerationalCache::new(CACHE_GENERATION_SIZE),
         }
     }
 
     fn get_next_round_time(&self) -> Duration {
         let paced_interval = self.validator.get_pacing_interval() / ROUNDS_PER_PACING_INTERVAL;
         self.last_round_at + ROUND_INTERVAL.max(paced_interval)
+    }
+
+    /// Counts the logged signatures that this validator has not verified before, and clears the log.
+    fn count_new_checks(&mut self, env: &Environment) -> usize {
+        let mut count = 0;
+        for digest in env.check_log.lock().drain(..) {
+            if self.verified.get(&digest).is_none() {
+                self.verified.insert(digest, ());
+                count += 1;
+            }
+        }
+        count
     }
 
     fn read_clocks(&self, time: Duration) -> Now {
@@ -130,6 +148,7 @@ impl Process {
             };
             core.events.push((Event::Backlog(backlog), time));
         }
+        env.check_log.lock().clear();
         let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);
         for (event, arrived_at) in std::mem::take(&mut core.events) {
             if matches!(event, Event::Batch(..) | Event::RelayedBatch(..)) {
@@ -144,6 +163,8 @@ impl Process {
             }
         }
         let actions = core.validator.poll_actions(now);
+        env.recorder.check_counts[self.id.validator.as_usize()] +=
+            core.count_new_checks(env) as u64;
         core.status = core.validator.get_status();
         env.record_round(self.id.validator, &core.status, &actions);
         cost += actions.iter().map(|it| compute_signing_time(it, self.id.validator)).sum();
@@ -182,9 +203,11 @@ impl Process {
                 // The builder is shared, and another validator may still need the blocks.
                 Action::DiscardBlocks(_) => {}
                 Action::CheckLedger { .. } => self.push_ledger_work(LedgerWork::Check, env),
-                Action::CatchUp { target_height, sources, .. } => {
-                    self.set_catch_up_goal(target_height, sources, env)
-                }
+                Action::CatchUp { target_height, is_target_final, sources } => self
+                    .set_catch_up_goal(
+                        CatchUpGoal { target_height, is_target_final, sources },
+                        env,
+                    ),
                 Action::Refuse(requests, _) => self.refuse_requests(&requests, env),
             }
         }

@@ -1,7 +1,10 @@
 //! One lifetime of a validator: the real core, and a model of the threads around it.
 
 mod core_thread;
+mod download;
+mod download_server;
 mod ledger_thread;
+mod socket;
 mod transport;
 mod verification;
 mod vote_log;
@@ -13,7 +16,11 @@ use kiravale_types::ValidatorIndex;
 use rand::RngExt;
 
 use self::core_thread::CoreThread;
+use self::download::Downloader;
+use self::download_server::ChunkPacer;
+pub(super) use self::download_server::{Query, Response};
 use self::ledger_thread::{LedgerThread, LedgerWork};
+use self::socket::Socket;
 use self::transport::Transport;
 use self::verification::{VerificationJob, VerificationPool};
 use self::vote_log::VoteLog;
@@ -22,6 +29,7 @@ use super::coalition::Repetition;
 use super::item::Item;
 use super::links::{Frame, LinkId};
 use super::processors::{ProcessId, Thread};
+use super::stops::Stop;
 use super::{Environment, Task};
 use crate::Violation;
 
@@ -36,8 +44,10 @@ pub(super) struct Process {
     pub(super) log: VoteLog,
     pub(super) verification: VerificationPool,
     transport: Transport,
-    /// While the process is paused, the tasks that wait for it.
-    pub(super) paused_tasks: Option<Vec<Task>>,
+    socket: Socket,
+    downloader: Downloader,
+    pacer: ChunkPacer,
+    pub(super) stop: Option<Stop>,
 }
 
 /// What happens when a thread has spent the cost of an operation, or a timer ends.
@@ -45,17 +55,25 @@ pub(super) enum Work {
     StartRound,
     FinishRound(Vec<Action>),
     Send(Vec<Frame>),
-    /// With the time of its arrival.
-    Receive(Frame, Duration),
+    /// With its sender and the time of its arrival.
+    Receive(ValidatorIndex, Frame, Duration),
+    /// The transport thread has read what preceded this frame, which the socket has dropped.
+    FindLoss(ValidatorIndex, Frame),
+    RequestResend(ValidatorIndex),
+    PollDownload,
+    ReleaseChunks,
+    /// It has only a cost.
+    Idle,
     StartVerification,
     FinishVerification(usize, Vec<VerificationJob>),
     StartSync,
     FinishSync,
     Ledger(Box<LedgerWork>),
     Api(ApiWork),
-    Report(Box<Event>),
+    ReportConnection(Box<Event>),
     /// The remaining variants are those of a colluder.
-    ReleaseOutput(ValidatorIndex, Item),
+    ReleaseInput(Box<Event>),
+    ReleaseOutput(ValidatorIndex, Box<Item>),
     SendChain(Repetition),
     AdmitOwnRequests,
 }
@@ -97,12 +115,15 @@ impl Process {
         let mut process = Self {
             id,
             transport: Transport::new(config.committee.get_size()),
+            socket: Socket::new(config.committee.get_size()),
+            downloader: Downloader::new(&config.committee),
+            pacer: ChunkPacer::default(),
             api: Api::new(id.validator, env),
             core: CoreThread::new(config, recovered, env.get_now()),
             ledger: LedgerThread::new(height),
             log: VoteLog::new(records),
             verification: VerificationPool::new(env.settings.cores.get().into()),
-            paused_tasks: None,
+            stop: None,
         };
         process.schedule_round(env.get_now(), env);
         process
@@ -122,25 +143,36 @@ impl Process {
                     .into_iter()
                     .for_each(|frame| env.links.enter_link(uplink, frame, &mut env.scheduler))
             }
-            Work::Receive(frame, arrived_at) => {
+            Work::Receive(peer, frame, arrived_at) => {
                 self.core.input_backlog = self.core.input_backlog.max(env.get_now() - arrived_at);
-                self.decode_frame(frame, env)
+                self.read_frame(peer, frame, env)
             }
+            Work::FindLoss(peer, frame) => self.record_loss(peer, frame, env),
+            Work::RequestResend(peer) => self.request_resend(peer, env),
+            Work::PollDownload => self.handle_download_timer(env),
+            Work::ReleaseChunks => self.release_chunks(env),
+            Work::Idle => {}
             Work::StartVerification => self.handle_verification_timer(env),
             Work::FinishVerification(worker, jobs) => self.finish_verification(worker, jobs, env),
             Work::StartSync => self.start_sync(env),
             Work::FinishSync => self.finish_sync(env),
             Work::Ledger(work) => self.finish_ledger_work(*work, env),
             Work::Api(work) => self.finish_api_work(work, env),
+            Work::ReleaseInput(event) => self.push_event(*event, env),
             Work::ReleaseOutput(peer, item) => {
                 self.queue_item([peer], &item, env);
                 self.flush_outbox(env);
             }
             Work::SendChain(repetition) => self.send_chain(repetition, env),
             Work::AdmitOwnRequests => self.admit_own_requests(env),
-            Work::Report(event) => self.push_event(*event, env),
+            Work::ReportConnection(event) => self.handle_connection(*event, env),
         }
         Ok(())
+    }
+
+    /// Returns whether it has connections. A long stop ends them.
+    pub(super) fn is_connected(&self) -> bool {
+        self.stop.as_ref().is_none_or(|stop| !stop.is_disconnected)
     }
 
     pub(super) fn push_work(

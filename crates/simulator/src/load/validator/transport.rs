@@ -1,5 +1,6 @@
 //! The transport thread, and the bounded send queue of each peer's lane channel.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use crate::load::{Environment, costs};
 
 /// The lane channel's send queue and its window.
 const MAX_UNDELIVERED_BYTES: usize = 40 << 20;
+/// The kernel is charged for this many packets at once, which saves events.
+const CHARGED_PACKET_COUNT: usize = 64;
 
 pub(super) struct Transport {
     peers: Vec<PeerQueue>,
@@ -21,6 +24,8 @@ pub(super) struct Transport {
     batch_frames: Vec<Frame>,
     /// The validator set of the current round.
     pub(super) set_number: u64,
+    /// The received and the sent packets for which the kernel has not been charged yet.
+    uncharged_counts: [Cell<usize>; 2],
 }
 
 #[derive(Default, Clone)]
@@ -30,6 +35,8 @@ struct PeerQueue {
     undelivered_bytes: usize,
     /// Set from the first dropped batch until the queue is empty.
     is_overflowed: bool,
+    /// Nothing is sent on a closed connection.
+    is_closed: bool,
 }
 
 impl Transport {
@@ -38,6 +45,7 @@ impl Transport {
             peers: vec![PeerQueue::default(); validator_count],
             batch_frames: Vec::new(),
             set_number: 0,
+            uncharged_counts: Default::default(),
         }
     }
 }
@@ -65,12 +73,15 @@ impl Process {
             }
             Item::Batch(batch, ..) => batch.get_packed_bytes().len(),
         };
-        let mut sent_count = 0;
+        let (mut sent_count, mut shared_batch) = (0, None);
         for peer in peers {
             let queue = &mut self.transport.peers[peer.as_usize()];
-            match item.clone() {
+            if queue.is_closed {
+                continue;
+            }
+            match item {
                 Item::Message(message) => {
-                    queue.messages.0.push(message);
+                    queue.messages.0.push(message.clone());
                     queue.messages.1 += byte_count;
                 }
                 _ if queue.is_overflowed || queue.undelivered_bytes >= MAX_UNDELIVERED_BYTES => {
@@ -81,10 +92,11 @@ impl Process {
                 Item::Batch(batch, route, slack) => {
                     queue.undelivered_bytes += byte_count;
                     let content = Content::Batch(
-                        batch,
-                        route,
+                        shared_batch
+                            .get_or_insert_with(|| Rc::new((batch.clone(), *route)))
+                            .clone(),
                         self.transport.set_number,
-                        env.get_now() + slack,
+                        env.get_now() + *slack,
                     );
                     let frame = self.build_frame(peer, byte_count, content);
                     self.transport.batch_frames.push(frame);
@@ -116,7 +128,9 @@ impl Process {
     pub(super) fn send_frames(&self, frames: Vec<Frame>, env: &mut Environment) {
         if !frames.is_empty() {
             let byte_count = frames.iter().map(|frame| frame.byte_count).sum();
-            let cost = costs::SEND.compute_time(frames.len(), byte_count);
+            let packet_count = frames.iter().map(|frame| env.links.count_packets(frame)).sum();
+            let cost = costs::SEND.compute_time(frames.len(), byte_count)
+                + self.charge_packets(Thread::KernelOutput, packet_count, env);
             self.push_work(Thread::Transport, cost, Work::Send(frames), env);
         }
     }
@@ -145,29 +159,73 @@ impl Process {
         }
     }
 
-    pub(in crate::load) fn receive_frame(&mut self, frame: Frame, env: &mut Environment) {
-        if let Content::FromClient(stream, upload) = frame.content {
-            return self.receive_upload(stream, upload, env);
+    /// A new or closed connection discards the frames and fails the requests of the previous one.
+    pub(super) fn handle_connection(&mut self, event: Event, env: &mut Environment) {
+        if let Event::PeerConnected(peer) | Event::PeerDisconnected(peer) = event {
+            let queue = &mut self.transport.peers[peer.as_usize()];
+            (queue.undelivered_bytes, queue.is_overflowed) = (0, false);
+            queue.is_closed = matches!(event, Event::PeerDisconnected(_));
+            if queue.is_closed {
+                self.discard_pending_frames(peer);
+                self.fail_downloads(peer, env);
+            }
         }
-        let cost = costs::RECEIVE.compute_time(1, frame.byte_count);
-        self.push_work(Thread::Transport, cost, Work::Receive(frame, env.get_now()), env);
+        self.push_event(event, env);
     }
 
-    pub(super) fn decode_frame(&mut self, frame: Frame, env: &mut Environment) {
-        let Endpoint::Validator(peer) = frame.source else { return };
+    /// Charges `thread` of the kernel for `packet_count` packets, and returns the transport thread's cost.
+    pub(super) fn charge_packets(
+        &self,
+        thread: Thread,
+        packet_count: usize,
+        env: &mut Environment,
+    ) -> Duration {
+        if !env.settings.tunnel {
+            return Duration::ZERO;
+        }
+        let uncharged =
+            &self.transport.uncharged_counts[usize::from(thread == Thread::KernelOutput)];
+        uncharged.update(|count| count + packet_count);
+        if uncharged.get() >= CHARGED_PACKET_COUNT {
+            let cost = costs::TUNNEL_PACKET.compute_time(uncharged.take(), 0);
+            self.push_work(thread, cost, Work::Idle, env);
+        }
+        costs::HANDLE_PACKET.compute_time(packet_count, 0)
+    }
+
+    pub(super) fn decode_frame(
+        &mut self,
+        peer: ValidatorIndex,
+        frame: Frame,
+        env: &mut Environment,
+    ) {
         match frame.content {
             Content::Messages(messages, set_number) => {
                 for message in messages {
                     self.receive_item((peer, set_number), Item::Message(message), env);
                 }
             }
-            Content::Batch(batch, route, set_number, _) => self.receive_item(
-                (peer, set_number),
-                Item::Batch(batch, route, Duration::ZERO),
-                env,
-            ),
-            Content::DownloadRequest(height) => self.serve_download(peer, height, env),
-            Content::Blocks(indexes) => self.import_blocks(indexes, env),
+            Content::Batch(batch, set_number, _) => {
+                let (batch, route) = Rc::unwrap_or_clone(batch);
+                env.consumed_batches.push((peer, frame.byte_count));
+                self.receive_item(
+                    (peer, set_number),
+                    Item::Batch(batch, route, Duration::ZERO),
+                    env,
+                )
+            }
+            Content::DownloadRequest(id, query) => self.serve_query(peer, (id, query), env),
+            Content::DownloadResponse(id, response) => {
+                self.receive_response(peer, (id, response), env)
+            }
+            Content::ResendRequest { frame_count, byte_count } => {
+                env.links.count_traffic("resent", 1, byte_count);
+                self.send_frames(
+                    vec![self.build_frame(peer, byte_count, Content::Resent(frame_count))],
+                    env,
+                )
+            }
+            Content::Resent(frame_count) => self.receive_resent(peer, frame_count, env),
             Content::FromClient(..) | Content::ToClient(..) => {}
         }
     }

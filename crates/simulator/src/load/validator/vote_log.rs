@@ -79,8 +79,9 @@ impl Process {
     pub(super) fn start_sync(&mut self, env: &mut Environment) {
         let byte_count = self.log.running_sync.map_or(0, |(_, byte_count)| byte_count);
         let written_at = env.write_to_disk(self.id.validator, byte_count);
+        let fsync_time = Duration::from_micros(env.settings.fsync_us.into());
         self.set_timer(
-            written_at + costs::SYNC_LATENCY + FSYNCS_PER_SYNC * self.log.fsync_delay,
+            written_at + FSYNCS_PER_SYNC * (fsync_time + self.log.fsync_delay),
             Work::FinishSync,
             env,
         );
