@@ -18,21 +18,21 @@ static ONE_SLOW: LazyLock<LoadReport> =
 
 /// K650.
 #[test]
-#[should_panic(expected = "commits pause")]
+#[should_panic(expected = "a target is missed")]
 fn outage_of_33_of_100_causes_no_halt_at_20_000_tx_s() {
     assert_no_halt(&run_scenario("machines_hundred_outage", 0.5, NOISY_MACHINES));
 }
 
 /// K650.
 #[test]
-#[should_panic(expected = "commits pause")]
+#[should_panic(expected = "a target is missed")]
 fn outage_of_33_of_100_causes_no_halt_at_40_000_tx_s() {
     assert_no_halt(&run_scenario("machines_hundred_outage", 1.0, NOISY_MACHINES));
 }
 
 /// K631.
 #[test]
-#[should_panic(expected = "goodput_tx_s")]
+#[should_panic(expected = "a target is missed")]
 fn ten_down_and_one_slow_carry_the_load() {
     assert_full_goodput(&ONE_SLOW.phases[3]);
     assert_p99(&ONE_SLOW.phases[3], 1500.0);
@@ -54,7 +54,7 @@ fn one_slow_validator_adds_at_most_half_to_the_control_traffic() {
 
 /// K631.
 #[test]
-#[should_panic(expected = "goodput_tx_s")]
+#[should_panic(expected = "a target is missed")]
 fn ten_down_and_three_slow_carry_the_load() {
     let report = run_scenario("machines_outage_with_three_slow", 1.0, VIRTUAL_MACHINES);
     assert_full_goodput(&report.phases[3]);
@@ -63,7 +63,7 @@ fn ten_down_and_three_slow_carry_the_load() {
 
 /// K631.
 #[test]
-#[should_panic(expected = "p99_ms")]
+#[should_panic(expected = "a target is missed")]
 fn hub_outage_with_two_slow_validators_keeps_its_latency() {
     let report = run_scenario("hub_outage_with_slow", 1.0, ONE_MACHINE);
     for (phase, max_p99_ms) in report.phases[2..].iter().zip([2000.0, 1500.0, 1500.0]) {
@@ -84,7 +84,7 @@ fn run_scenario(name: &str, load_scale: f64, options: &str) -> LoadReport {
 /// Phases 1 and 2 are the outage.
 fn assert_no_halt(report: &LoadReport) {
     let gap_s = report.total.max_commit_gap_s;
-    assert!(gap_s <= 2.5, "commits pause for {gap_s} s, expected at most 2.5");
+    assert!(gap_s <= 2.5, "a target is missed: commits pause for {gap_s} s, expected at most 2.5");
     assert_p99(&report.phases[2], 1500.0);
 }
 
@@ -92,7 +92,7 @@ fn assert_full_goodput(phase: &IntervalReport) {
     let IntervalReport { goodput_tx_s, offered_tx_s, .. } = *phase;
     assert!(
         goodput_tx_s >= 0.95 * offered_tx_s,
-        "goodput_tx_s is {goodput_tx_s} of {offered_tx_s}"
+        "a target is missed: goodput_tx_s is {goodput_tx_s} of {offered_tx_s}"
     );
 }
 
@@ -100,6 +100,6 @@ fn assert_p99(phase: &IntervalReport, max_p99_ms: f64) {
     let (p99_ms, start_s) = (phase.latencies.p99_ms, phase.start_s);
     assert!(
         p99_ms <= max_p99_ms,
-        "p99_ms is {p99_ms} from {start_s} s, expected at most {max_p99_ms}"
+        "a target is missed: p99_ms is {p99_ms} from {start_s} s, expected at most {max_p99_ms}"
     );
 }

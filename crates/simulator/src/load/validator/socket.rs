@@ -91,6 +91,9 @@ impl Process {
         frame: Frame,
         env: &mut Environment,
     ) {
+        if self.transport.is_closed(peer) {
+            return;
+        }
         let pending = &mut self.socket.pending[peer.as_usize()];
         let is_request_due = pending.iter().rev().any(|it| it.state == FrameState::Lost);
         pending.push_back(PendingFrame { frame, state: FrameState::Lost });

@@ -48,6 +48,10 @@ impl Transport {
             uncharged_counts: Default::default(),
         }
     }
+
+    pub(super) fn is_closed(&self, peer: ValidatorIndex) -> bool {
+        self.peers[peer.as_usize()].is_closed
+    }
 }
 
 impl Process {
