@@ -65,7 +65,7 @@ Model-made, by reading the manual pages 6.03 and the source of tracing-appender.
 |---|---|---|
 | Closing a descriptor releases its lock | flock(2) | **Wrong** while another thread starts a child, which holds a copy until its exec. A process that initializes a directory and then starts its validator could be refused. The lock is now released explicitly |
 | An exclusive lock works on any descriptor | flock(2) | On NFS it needs one that is open for writing, as that of `lock` is. Locks of directories on NFS were not checked |
-| `O_DIRECT` can be set after the open | fcntl(2) | Confirmed |
+| `O_DIRECT` can be set after the open | fcntl(2) | Confirmed. Reads may [still be buffered](bugs/bug-k1047-buffered-direct-reads.md) |
 | A direct read may use a heap buffer | open(2) | Only if the process does not fork meanwhile. A validator starts no child |
 | A rename fails between two mounts of one file system | rename(2) | Confirmed, with `EXDEV`, which `restore` handles |
 | The dumpable flag stays cleared | prctl(2) | Confirmed unless the process changes its user or group, which it does not |

@@ -35,11 +35,11 @@ pub(super) fn read_file_from_device(
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
         file => file?,
     };
-    bypass_cache(&file)?;
     let end_offset = offsets.end.min(file.metadata()?.len());
     if offsets.start >= end_offset {
         return Ok(Bytes::new());
     }
+    bypass_cache(&file, offsets.start..end_offset)?;
     let first_offset = offsets.start - offsets.start % BLOCK_BYTES as u64;
     let length = (end_offset - first_offset) as usize;
     let mut buffer = vec![0; length.next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES];
@@ -141,7 +141,7 @@ fn probe_device(path: &Path, read_error: &io::Error) -> io::Result<()> {
         let padding = buffer.as_ptr().align_offset(BLOCK_BYTES);
         let block = &mut buffer[padding..][..BLOCK_BYTES];
         write_all(&file, directory, block, 0)?;
-        bypass_cache(&file)?;
+        bypass_cache(&file, 0..BLOCK_BYTES as u64)?;
         read_once(&file, directory, block, 0)
     };
     read_new_block().map(drop).map_err(|error| {
@@ -169,22 +169,40 @@ fn read_once(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> io::Re
     file.read_at(buffer, offset)
 }
 
+/// Makes the next read of `offsets` through `file` reach the device.
+///
+/// A file system may accept `O_DIRECT` and still read the page cache, as ext4 does for journaled, encrypted
+/// or inline data. So the pages are evicted unless statx(2) confirms direct I/O for this file.
 #[cfg(target_os = "linux")]
-fn bypass_cache(file: &File) -> io::Result<()> {
-    use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
-    // A file system without direct I/O can only be asked to evict the file's pages.
-    if fcntl_setfl(file, OFlags::DIRECT).is_err() {
-        // A read-only file system may refuse fsync, and has no modified pages.
-        match rustix::fs::fdatasync(file) {
-            Ok(()) | Err(Errno::INVAL | Errno::ROFS) => {}
-            Err(error) => return Err(error.into()),
-        }
-        fadvise(file, 0, None, Advice::DontNeed)?;
+fn bypass_cache(file: &File, offsets: Range<u64>) -> io::Result<()> {
+    use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+    /// The kernel evicts only whole folios. The largest is a huge page, or else 2,048 pages of 64 KiB.
+    const MAX_FOLIO_BYTES: u64 = if cfg!(target_arch = "x86_64") { 2 << 20 } else { 128 << 20 };
+    // `None` before Linux 6.1, and for a file system that gives no answer. An alignment of 0 means no support.
+    let has_direct_io = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
+        .ok()
+        .filter(|status| status.stx_mask & StatxFlags::DIOALIGN.bits() != 0)
+        .map(|status| {
+            let alignments = [status.stx_dio_mem_align, status.stx_dio_offset_align];
+            alignments.iter().all(|&bytes| BLOCK_BYTES.is_multiple_of(bytes as usize))
+        });
+    let is_flag_set = has_direct_io != Some(false) && fcntl_setfl(file, OFlags::DIRECT).is_ok();
+    if is_flag_set && has_direct_io.is_some() {
+        return Ok(());
     }
-    Ok(())
+    // A read-only file system may refuse fsync, and has no modified pages.
+    match rustix::fs::fdatasync(file) {
+        Ok(()) | Err(Errno::INVAL | Errno::ROFS) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let start = offsets.start - offsets.start % MAX_FOLIO_BYTES;
+    let length = offsets.end.next_multiple_of(MAX_FOLIO_BYTES) - start;
+    fadvise(file, start, length.try_into().ok(), Advice::DontNeed)?;
+    // The next call would evict what this read has fetched ahead.
+    Ok(fadvise(file, 0, None, Advice::Random)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn bypass_cache(_: &File) -> io::Result<()> {
+fn bypass_cache(_: &File, _: Range<u64>) -> io::Result<()> {
     Ok(())
 }
