@@ -109,6 +109,17 @@ def test_a_failed_write_leaves_no_output_file(tmp_path: Path, option: str) -> No
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.parametrize("option", ["--payload-output", "--certificate-output", "--validator-sets"])
+def test_a_url_is_no_local_path(tmp_path: Path, option: str) -> None:
+    (tmp_path / "s3:/bucket").mkdir(parents=True)
+    command = [sys.executable, "-m", "kiravale", "verify", str(CERTIFICATE)]
+    command += ["--genesis", str(VECTORS / "genesis.json"), option, "s3://bucket/file"]
+    result = subprocess.run(command, capture_output=True, cwd=tmp_path)
+    assert result.returncode == 2
+    assert b"expected a local path, found a URL" in result.stderr
+    assert list((tmp_path / "s3:/bucket").iterdir()) == []
+
+
 def test_the_evidence_that_rust_produces_verifies() -> None:
     fixtures = REPOSITORY / "crates/types/tests/formats/fixtures"
     consortium = Consortium.read_files(fixtures / "genesis.json")

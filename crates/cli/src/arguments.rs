@@ -1,22 +1,19 @@
-//! Parses the command line, so that no message repeats the PIN of a misplaced PKCS#11 URI.
+//! Parses the command line, so that no URL becomes a local path, and no message repeats the PIN of a misplaced PKCS#11 URI.
 
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
 use clap::error::ErrorKind;
-use clap::{ArgMatches, Parser};
+use clap::{ArgMatches, Command, Parser};
 use kiravale_keys::KeySource;
+use kiravale_types::local_path::check_local_path;
 
-/// Like [`Parser::parse`]. It refuses a URI as the value of any argument that takes a path.
+/// Like [`Parser::parse`]. It refuses a URL or a PKCS#11 URI as the value of any argument that takes a path.
 pub fn parse_arguments<T: Parser>() -> T {
     let mut command = T::command();
-    let result =
-        command.try_get_matches_from_mut(std::env::args_os()).and_then(
-            |matches| match find_uri_path(&matches) {
-                Some(uri) => Err(build_uri_error(&uri, "is a PKCS#11 URI, expected a file path")),
-                None => T::from_arg_matches(&matches),
-            },
-        );
+    let result = command.try_get_matches_from_mut(std::env::args_os()).and_then(|matches| {
+        check_paths(&command, &matches).and_then(|()| T::from_arg_matches(&matches))
+    });
     result.unwrap_or_else(|error| {
         let uri = error.context().find_map(|(_, value)| parse_uri(value.to_string().as_ref()));
         let error = match uri {
@@ -27,10 +24,23 @@ pub fn parse_arguments<T: Parser>() -> T {
     })
 }
 
-fn find_uri_path(matches: &ArgMatches) -> Option<KeySource> {
-    let paths = matches.ids().filter_map(|id| matches.try_get_many::<PathBuf>(id.as_str()).ok()?);
-    let uri = paths.flatten().find_map(|path| parse_uri(path.as_os_str()));
-    uri.or_else(|| find_uri_path(matches.subcommand()?.1))
+fn check_paths(command: &Command, matches: &ArgMatches) -> Result<(), clap::Error> {
+    for argument in command.get_arguments() {
+        let id = argument.get_id().as_str();
+        let paths = matches.try_get_many::<PathBuf>(id).ok().flatten().into_iter().flatten();
+        let keys = matches.try_get_many::<KeySource>(id).ok().flatten().into_iter().flatten();
+        for path in paths.map(PathBuf::as_path).chain(keys.filter_map(KeySource::get_path)) {
+            if let Some(uri) = parse_uri(path.as_os_str()) {
+                return Err(build_uri_error(&uri, "is a PKCS#11 URI, expected a file path"));
+            }
+            check_local_path(path).map_err(|error| {
+                let message = format!("invalid value for '{argument}': {error}");
+                clap::Error::raw(ErrorKind::InvalidValue, message)
+            })?;
+        }
+    }
+    let Some((name, matches)) = matches.subcommand() else { return Ok(()) };
+    command.find_subcommand(name).map_or(Ok(()), |command| check_paths(command, matches))
 }
 
 fn parse_uri(value: &OsStr) -> Option<KeySource> {

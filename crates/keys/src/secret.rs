@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 use std::sync::OnceLock;
 
+use kiravale_types::local_path::check_local_path;
 use zeroize::Zeroizing;
 
 const PASSWORD_FILE_VARIABLE: &str = "KIRAVALE_KEY_PASSWORD_FILE";
@@ -20,6 +21,9 @@ pub fn read_passwords(key_path: &Path) -> io::Result<Vec<Secret>> {
         let advice = format!("the key is encrypted; set {PASSWORD_FILE_VARIABLE}");
         return Ok(vec![prompt_for_secret(&format!("Password of {key_path:?}: "), &advice)?]);
     };
+    check_local_path(path.as_ref()).map_err(|error| {
+        io::Error::other(format!("{PASSWORD_FILE_VARIABLE} is invalid: {error}"))
+    })?;
     let line = match FILE_LINE.get() {
         Some(line) => line,
         None => read_first_line(path.as_ref()).map(|line| FILE_LINE.get_or_init(|| line))?,

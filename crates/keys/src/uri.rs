@@ -7,6 +7,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use kiravale_types::local_path::check_local_path;
 use percent_encoding::percent_decode_str;
 use zeroize::Zeroizing;
 
@@ -84,6 +85,8 @@ impl FromStr for TokenUri {
         }
         let has_attribute = |name| uri.0.contains_key(name);
         ensure!(has_attribute("module-path"), "the URI needs `?module-path=FILE`, the library");
+        check_local_path(uri.get_module_path()).context("module-path is invalid")?;
+        uri.get_pin_path().map_or(Ok(()), check_local_path).context("pin-source is invalid")?;
         ensure!(
             !(has_attribute("pin-source") && has_attribute("pin-value")),
             "the URI has both pin-source and pin-value"

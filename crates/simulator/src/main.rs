@@ -13,6 +13,7 @@ use kiravale_simulator::load::coalition::{Finding, SearchSettings, Strategy, sea
 use kiravale_simulator::load::{FaultScenario, LoadSettings, Table, run_workload};
 use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, CampaignReport, run_campaign, run_seed};
 use kiravale_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+use kiravale_types::local_path::parse_local_path;
 use kiravale_types::text_file::parse_text_file;
 use kiravale_workload::Workload;
 use rayon::iter::{ParallelBridge, ParallelIterator};
@@ -45,13 +46,13 @@ enum Command {
         #[arg(long)]
         threads: Option<NonZeroUsize>,
         /// Also writes the report to this file, for `merge`.
-        #[arg(long)]
+        #[arg(long, value_parser = parse_local_path)]
         report: Option<PathBuf>,
     },
     /// Prints the sum of campaigns with disjoint seeds.
     Merge {
         /// The files that `campaign --report` wrote.
-        #[arg(required = true)]
+        #[arg(required = true, value_parser = parse_local_path)]
         reports: Vec<PathBuf>,
     },
     /// Runs a workload file on finite processors, disks and links.
@@ -59,13 +60,13 @@ enum Command {
         #[command(flatten)]
         run: RunArguments,
         /// The file of a strategy that f validators follow.
-        #[arg(long)]
+        #[arg(long, value_parser = parse_local_path)]
         strategy: Option<PathBuf>,
         /// Further tables to print.
         #[arg(long, value_delimiter = ',')]
         show: Vec<Table>,
         /// Also writes the report to this file, as JSON.
-        #[arg(long)]
+        #[arg(long, value_parser = parse_local_path)]
         report: Option<PathBuf>,
     },
     /// Searches for the strategy with which f colluding validators do a workload the most harm.
@@ -75,10 +76,10 @@ enum Command {
         #[command(flatten)]
         search: SearchSettings,
         /// The files of strategies to start from.
-        #[arg(long, num_args = 1..)]
+        #[arg(long, num_args = 1.., value_parser = parse_local_path)]
         initial: Vec<PathBuf>,
         /// Receives `best.toml`, and a file for each run with a score above 5.
-        #[arg(long)]
+        #[arg(long, value_parser = parse_local_path)]
         output_directory: Option<PathBuf>,
         /// The number of threads [default: the number of cores]
         #[arg(long)]
@@ -96,7 +97,7 @@ enum Command {
         #[arg(long, default_value_t = MAX_VALIDATOR_COUNT)]
         max_validators: usize,
         /// Receives the workload file of each seed, for `load` or `kiravale bench`.
-        #[arg(long)]
+        #[arg(long, value_parser = parse_local_path)]
         output_directory: Option<PathBuf>,
     },
     /// Runs one seed and prints the end of its trace.
@@ -112,6 +113,7 @@ enum Command {
 #[derive(Args)]
 struct RunArguments {
     /// The workload file.
+    #[arg(value_parser = parse_local_path)]
     workload: PathBuf,
     #[command(flatten)]
     settings: LoadSettings,

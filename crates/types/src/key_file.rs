@@ -8,6 +8,7 @@ use std::path::Path;
 use ed25519_zebra::SigningKey;
 use ed25519_zebra::ed25519::pkcs8::{DecodePrivateKey, DecodePublicKey, PublicKeyBytes};
 
+use crate::local_path::check_local_path;
 use crate::{PublicKey, SecretKey};
 
 const MAX_KEY_FILE_BYTES: u64 = 4096;
@@ -35,6 +36,7 @@ pub fn read_key_file(path: &Path) -> io::Result<SecretKey> {
 
 /// Returns the PEM block of a private key file, after the permission check of [`read_key_file`].
 pub fn read_private_pem(path: &Path) -> io::Result<String> {
+    check_local_path(path)?;
     let file = File::open(path)?;
     let metadata = file.metadata()?;
     let mode = metadata.mode() & 0o777;
@@ -66,6 +68,7 @@ pub fn read_public_key_file(path: &Path) -> io::Result<Option<PublicKey>> {
 
 /// Like [`read_public_key_file`], for the PEM block of a key of any algorithm.
 pub fn read_public_pem(path: &Path) -> io::Result<Option<String>> {
+    check_local_path(path)?;
     let pem = read_pem(File::open(path)?, "PUBLIC KEY")?;
     Ok(pem.contains("-----BEGIN PUBLIC KEY-----").then_some(pem))
 }

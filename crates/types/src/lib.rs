@@ -24,6 +24,7 @@ mod identifiers;
 pub mod key_file;
 mod keys;
 pub mod limits;
+pub mod local_path;
 pub mod merkle;
 mod portable_batch;
 mod position_range;

@@ -7,6 +7,7 @@ import getpass
 import itertools
 import json
 import os
+import re
 import sys
 from dataclasses import replace
 from typing import cast
@@ -49,6 +50,7 @@ _UNDECIDED_STATUS = 3
 _REJECTED_STATUS = 5
 _MAX_PASSWORD_FILE_BYTES = 4096
 _PASSWORD_FILE_VARIABLE = "KIRAVALE_KEY_PASSWORD_FILE"
+_URL_PATTERN = re.compile(r"\s*([A-Za-z][A-Za-z0-9+.-]*):/")
 
 
 def main(command_line: list[str] | None = None) -> int:
@@ -88,6 +90,8 @@ def _parse_arguments(command_line: list[str]) -> argparse.Namespace:
 def _parse_path(text: str) -> str:
     if not text:
         raise argparse.ArgumentTypeError("the path is empty")
+    if match := _URL_PATTERN.match(text):
+        raise argparse.ArgumentTypeError(f"expected a local path, found a URL ({match[1]}://...)")
     return text
 
 
@@ -174,6 +178,8 @@ def _read_encryption_key(path: str) -> EncryptionKey:
     if "ENCRYPTED PRIVATE KEY" not in pem:
         return EncryptionKey._parse_pem(path, pem, None)
     if password_path := os.environ.get(_PASSWORD_FILE_VARIABLE):
+        if _URL_PATTERN.match(password_path):
+            raise FormatError(f"{_PASSWORD_FILE_VARIABLE} is a URL, expected a local path")
         line = _read_first_line(password_path)
     elif sys.stderr.isatty():
         line = getpass.getpass(f'Password of "{path}": ')

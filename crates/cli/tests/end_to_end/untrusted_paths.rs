@@ -219,3 +219,41 @@ fn no_command_executes_the_target_of_another_users_link() -> Result<()> {
     }
     Ok(())
 }
+
+/// K1048.
+#[test]
+fn url_is_no_local_path() -> Result<()> {
+    const URL: &str = "s3://user:password@bucket/ledger";
+    let workspace = create_workspace();
+    let data = "--data-directory cluster/validator-3";
+    let init = format!("init --genesis cluster/genesis.json --key {KEY_PATH} --data-directory");
+    let mut commands = vec![
+        format!("backup {data} --output {URL}"),
+        format!("backup {data} --output=S3:/bucket"),
+        format!("restore {data} --backup {URL}"),
+        format!("{init} {URL}"),
+        format!("{init} new --key-directory {URL}"),
+        format!("keygen {URL}"),
+        format!("audit verify --genesis cluster/genesis.json {URL}"),
+        format!("status --genesis cluster/genesis.json --key {URL}"),
+        "ledger-id --genesis file:///genesis.json".to_owned(),
+    ];
+    if cfg!(feature = "fault-injection") {
+        commands.push("bench --data-directory 0=s3://bucket".to_owned());
+    }
+    for command in commands {
+        let message = workspace.run_command_with_code(&command, 2);
+        assert_contains(&message, "expected a local path, found a URL");
+        assert!(!message.contains("password"), "{message}");
+    }
+    let output = workspace.build_command("ledger-id").env("KIRAVALE_GENESIS", URL).output()?;
+    assert_contains(&String::from_utf8(output.stderr)?, "found a URL");
+    for query in ["module-path=https://host/a.so", "module-path=a.so&pin-source=https://host/pin"] {
+        let message = workspace.run_failing_command(&format!("keygen --show pkcs11:?{query}"));
+        assert_contains(&message, "found a URL");
+    }
+    assert!(["s3:", "S3:", "new"].iter().all(|name| !workspace.get_path(name).exists()));
+    workspace.run_command(&format!("backup {data} --accept-prefix --output ./s3:/bucket"));
+    assert!(workspace.get_path("s3:/bucket/ledger").is_dir());
+    Ok(())
+}

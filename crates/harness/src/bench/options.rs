@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use kiravale_cluster::ModeKind;
 use kiravale_types::ValidatorIndex;
+use kiravale_types::local_path::parse_local_path;
 use serde::{Deserialize, Serialize};
 
 use super::RemoteStep;
@@ -121,6 +122,6 @@ impl FromStr for DataDirectory {
         if path.is_empty() {
             return Err("the path is empty, expected DIR or N=DIR".to_owned());
         }
-        Ok(Self { validator, path: path.into() })
+        Ok(Self { validator, path: parse_local_path(path).map_err(|error| error.to_string())? })
     }
 }
