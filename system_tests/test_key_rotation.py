@@ -57,9 +57,11 @@ def test_a_linked_key_stays_off_the_data_volume(
     key_directory.mkdir()
     old_key = key_path.read_text()
     key_path.symlink_to(key_path.rename(key_directory / "first.key"))
+    new_devnet.run_script("kiravale ledger-id >secrets/ledger-id")
     with new_devnet.run_validator(3):
         rotate_key(new_devnet, 3, key_directory / "second.key" if is_next_key_linked else None)
-    assert set(key_directory.iterdir()) == {key_path.resolve(), key_directory / "ledger-id"}
+    paths = {path for path in key_directory.iterdir() if path.suffix != ".run-counter"}
+    assert paths == {key_path.resolve(), key_directory / "ledger-id"}
     assert key_path.read_text() != old_key
     assert not key_path.with_name("next-validator.key").exists()
 
@@ -76,7 +78,7 @@ def test_a_rotation_keeps_another_users_key_without_a_ledger_id(new_devnet: Devn
     # The namespace does not map the owner, so the validator cannot create a hard link to the key.
     with new_devnet.run_validator(3, ("unshare", "--map-root-user")):
         new_devnet.wait_until_voting(3)
-        (key_directory / "ledger-id").unlink()
+        assert not (key_directory / "ledger-id").exists()
         rotate_key(new_devnet, 3)
     assert key_path.read_text() != old_key
     assert [path.read_text() for path in key_directory.glob("replaced-*.key")] == [old_key]

@@ -15,7 +15,7 @@ K1005's fix kept only a key that no known set has, and the other consortium's fi
 | Refuse a start or a move under another ledger id | It stops a member that has reused its key directory |
 | **Store the ledger id beside the key, and keep the replaced key under any other** | Chosen |
 
-**Fix.** `storage/key_directory.rs` creates `ledger-id` beside the target of a linked `validator.key`: at `init` and `restore`, after a successful start, and after a move. It never replaces that file.
+**Fix.** `storage/key_directory.rs` creates `ledger-id` beside the target of a linked `validator.key` at `init` and `restore`. It never replaces that file.
 A rotation deletes a linked key only if the file names its ledger. The link is now resolved once, for both the check and the deletion.
 
 **A second bug.** Keeping a key needed a hard link, which Linux refuses for another user's read-only file, so such a key was never moved. It is now copied within its directory.
@@ -26,6 +26,6 @@ If both key files are links, the old target simply stays, so a read-only key dir
 
 **Cost.** One new file. A key directory without it, or with another ledger's, keeps its retired keys until the operator deletes them.
 
-**Open.** A key directory of release 0.4.0 takes its ledger id from the data volume of its first start under this release. If the editor precedes that start, the first rotation keeps the key, and a second edit can delete it.
-`foreign_data_volume_at_the_first_start_never_destroys_the_live_key` is the expected failure. If only `init` and `restore` created the file, that would end,
-but every rotation in such a directory would leave its retired key on disk. That was not built.
+**The first fix was incomplete.** A key directory of release 0.4.0 took its ledger id from the data volume of its first start. If the editor preceded that start, the first rotation kept the key, and a second edit deleted it.
+Since 0.6.0 only `init` and `restore` create the file, and `restore` not from the data volume's own genesis file. A directory without it keeps each retired key, and `doctor` says how to bind it.
+`foreign_data_volume_at_the_first_start_never_destroys_the_live_key` was the expected failure, and now passes.

@@ -10,4 +10,6 @@ The same follows if the snapshot precedes a restore, and a clock that was once a
 **Not fixed.** Accepting any greater token would end the first case. But the second shows that tokens can decrease, and a log that a move has left behind could then pass, which is the fork of K1020.
 That variant was not built. The runbook says to delete `last-vote-log.json` after such a revert; by reading, the log is then accepted.
 
+Since [K1060](bug-k1060-token-decreases-after-a-restore.md) a restore keeps the token, which ends the second case.
+
 **Test.** `record_from_before_a_move_does_not_discard_the_current_log` is the expected failure of the first case.

@@ -40,7 +40,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct KeyDirectoryArgument {
-    /// Where a new data directory keeps its key, so that no snapshot of the data holds it [default: /etc/kiravale/keys for the package's /var/lib/kiravale, and otherwise the data directory]
+    /// Where a new data directory keeps its key, so that no snapshot of the data holds it, and a start refuses an outdated copy of the data [default: /etc/kiravale/keys for the package's /var/lib/kiravale, and otherwise the data directory]
     #[arg(long, value_name = "DIR", requires = "key")]
     key_directory: Option<PathBuf>,
 }
@@ -79,11 +79,19 @@ pub fn initialize_validator(arguments: &Arguments) -> Result<()> {
         "public key {public_key} is not the key of a validator; a new member needs --join"
     );
     let placement = arguments.key_directory.place_key(&key, &arguments.data_directory);
-    init_data_directory_in_set(&arguments.data_directory, genesis, committee, placement, &config)?;
+    let path = &arguments.data_directory;
+    if let Some(counter_path) =
+        init_data_directory_in_set(path, genesis, committee, placement, &config)?
+    {
+        print_line(format_args!(
+            "{} shows earlier votes in this ledger, so the directory has no vote log. A key that has voted rejoins first.",
+            quote_path(&counter_path)
+        ))?;
+    }
     print_line(format_args!(
         "Initialized a {} of ledger {}\nStart it with: kiravale run --data-directory {}",
         if config.is_replica { "replica" } else { "validator" },
         genesis.compute_ledger_id(),
-        quote_path(&arguments.data_directory)
+        quote_path(path)
     ))
 }

@@ -28,6 +28,7 @@ use crate::storage::data_directory::{
 };
 use crate::storage::directory_lock::is_directory_locked;
 use crate::storage::key_check::{OWNER_FILE, read_owner};
+use crate::storage::key_directory::bind_key_directory;
 use crate::storage::key_replacement::{load_key_succession, store_key_succession};
 use crate::storage::state_replacement::{check_restore_complete, replace_state};
 use crate::storage::storage_secret::{SecretFile, WrappingKeys};
@@ -359,6 +360,10 @@ pub fn restore_backup(
             Ok((report, role))
         })?;
     activate_staged_binary(data_path)?;
+    // An editor of the data volume can replace its genesis file, so that one binds nothing.
+    if genesis_path != own_genesis {
+        bind_key_directory(&data_path.join(DataDirectory::KEY_FILE), &expected);
+    }
     // That of another member, or from before the last rotation, does not authenticate this key.
     let (succession, public_key) = (load_key_succession(backup_path), own_key.get_public_key());
     if succession.ends_with_key(public_key)

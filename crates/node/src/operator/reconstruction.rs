@@ -15,6 +15,7 @@ use crate::storage::data_directory::find_own_index;
 use crate::storage::directory_lock::is_directory_locked;
 use crate::storage::last_vote_log::store_current_token;
 use crate::storage::log_recovery::recover_log;
+use crate::storage::run_counter::{admit_replacement_log, check_run_counter};
 
 /// Replaces the lost vote log in `data_directory` with one derived from the vote log directories
 /// `donor_paths`. `docs/runbooks.md` states when that is safe.
@@ -27,6 +28,8 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
     let keys = directory.load_keys(&committee)?;
     let own_index =
         find_own_index(&committee, &keys.secret)?.context("the key is not in the validator set")?;
+    check_run_counter(data_directory, committee.get_ledger_id())?;
+    admit_replacement_log(&Disk::default(), data_directory, committee.get_ledger_id())?;
     let log_path = data_directory.join(DataDirectory::VOTE_LOG_DIRECTORY);
     let (mut log, own_records) = recover_log(
         &Disk::default(),

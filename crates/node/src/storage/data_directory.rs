@@ -27,6 +27,7 @@ use crate::storage::key_replacement::{move_next_key, record_rotation};
 use crate::storage::log_recovery::{
     UPGRADE_FILE, create_log, replace_empty_log_key, replace_log_key,
 };
+use crate::storage::run_counter::find_used_counter;
 use crate::storage::state_replacement::complete_replacement;
 use crate::storage::storage_secret::{KeyReplacer, SecretFile, WrappingKeys};
 use crate::storage::volumes::{
@@ -126,18 +127,26 @@ pub fn init_data_directory<'a>(
 ) -> Result<()> {
     genesis.validate()?;
     init_data_directory_in_set(path, genesis, Committee::new(genesis).into(), key.into(), config)
+        .map(drop)
 }
 
 /// Like [`init_data_directory`], and stores the changes that have led to the validator set `committee`.
+///
+/// If the key directory shows a vote in this ledger, it creates no vote log, and returns the path of the
+/// run counter.
 pub fn init_data_directory_in_set(
     path: &Path,
     genesis: &Genesis,
     committee: Arc<Committee>,
     key: KeyPlacement,
     config: &NodeConfig,
-) -> Result<()> {
+) -> Result<Option<PathBuf>> {
+    let mut counter_path = None;
     create_data_directory(path, genesis, key, config, || {
-        create_log(path, key.key, committee.get_ledger_id())?;
+        counter_path = find_used_counter(path, committee.get_ledger_id())?;
+        if counter_path.is_none() {
+            create_log(path, key.key, committee.get_ledger_id())?;
+        }
         match committee.get_number() {
             0 => Ok(()),
             _ => store_committee(
@@ -146,7 +155,8 @@ pub fn init_data_directory_in_set(
                 committee,
             ),
         }
-    })
+    })?;
+    Ok(counter_path)
 }
 
 /// `create_state` runs before the directory is complete. Without a vote log the validator must rejoin
@@ -395,15 +405,13 @@ impl DataDirectory {
         Ok(OwnKeys { secret: next_key, storage })
     }
 
-    /// Records the key of `validator.key` as the owner, and this ledger as that key's, if it is `key`.
-    /// A failure only weakens a check.
+    /// Records the key of `validator.key` as the owner, if it is `key`. A failure only weakens a check.
     pub(crate) fn record_owner(&self, disk: &Disk, key: &SecretKey) {
         let public_key = key.get_public_key();
         let key_path = self.path.join(Self::KEY_FILE);
         if !read_key_file(&key_path).is_ok_and(|it| it.get_public_key() == public_key) {
             return;
         }
-        bind_key_directory(&key_path, &self.genesis.compute_ledger_id());
         if let Err(error) =
             self.guard.hint_files.store_file(disk, OWNER_FILE, format!("{public_key}\n"))
         {

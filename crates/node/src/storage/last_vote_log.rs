@@ -7,7 +7,8 @@
 //! A log in any other directory is outdated, and so lost (D4), unless it has the file's token. Each process
 //! draws a token at its first vote, and stores it only beside its own log. So a copy that was made after the
 //! last run has it, and a directory that an earlier run has left behind does not. Tokens increase, which
-//! also exposes the log of an earlier run in a directory with the same id.
+//! also exposes the log of an earlier run in a directory with the same id, or in a copy of the data directory.
+//! The file therefore keeps its token when it names no log, as after a restore.
 //!
 //! The file's loss or an edit can keep a replaced storage secret until the next vote, or cause what deleting
 //! the log or putting back an older one would.
@@ -18,6 +19,7 @@ use std::time::UNIX_EPOCH;
 
 use kiravale_ledger::{DamageLog, Disk, read_from_device};
 use kiravale_types::encoding::format_json;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::DataDirectory;
@@ -44,21 +46,52 @@ struct LastVoteLog {
     token: u64,
 }
 
+/// The field of [`LAST_VOTE_LOG_FILE`] that also holds in a copy of the data directory, and without a log.
+#[derive(Default, Serialize, Deserialize)]
+struct RecordedToken {
+    token: u64,
+}
+
 /// Returns whether `vote-log/` may lack a vote that the validator has stored in another directory or volume.
 pub(crate) fn is_log_outdated(data_path: &Path) -> io::Result<bool> {
-    let Some(last) = read_file(data_path)? else { return Ok(false) };
     let tokens = read_tokens(data_path)?;
-    if last.log_directory == read_log_directory_id(data_path)? {
-        // A block-level copy has the id of its original. A greater token only shows that `last` is old.
-        return Ok(tokens.iter().max().is_some_and(|&token| token < last.token));
+    if let Some(last) = read_file(data_path)?
+        && last.log_directory != read_log_directory_id(data_path)?
+    {
+        return Ok(!tokens.contains(&last.token));
     }
-    Ok(!tokens.contains(&last.token))
+    // A block-level copy has the id of its original. A greater token only shows that the record is old.
+    let recorded_token = read_recorded_token(data_path)?;
+    Ok(tokens.iter().max().is_some_and(|&token| token < recorded_token))
 }
 
 /// States that the log in `vote-log/` accounts for every vote so far, although it is no copy.
 pub(crate) fn store_current_token(disk: &Disk, data_path: &Path) -> io::Result<()> {
-    let Some(last) = read_file(data_path)? else { return Ok(()) };
-    disk.replace_file(&data_path.join(TOKEN_FILE), format_json(&[last.token]).as_bytes())
+    let Some(RecordedToken { token }) = parse_file(data_path)? else { return Ok(()) };
+    add_log_token(disk, data_path, token)
+}
+
+/// States that the log in `vote-log/` accounts for the votes of the run with `token`.
+pub(super) fn add_log_token(disk: &Disk, data_path: &Path, token: u64) -> io::Result<()> {
+    let greater_token = read_log_token(data_path).ok().filter(|&it| it > token);
+    let tokens = Vec::from_iter([token].into_iter().chain(greater_token));
+    disk.replace_file(&data_path.join(TOKEN_FILE), format_json(&tokens).as_bytes())
+}
+
+/// Returns the greatest token of the log in `vote-log/`, or 0.
+pub(super) fn read_log_token(data_path: &Path) -> io::Result<u64> {
+    Ok(read_tokens(data_path)?.into_iter().max().unwrap_or(0))
+}
+
+/// Returns the token of [`LAST_VOTE_LOG_FILE`], or 0.
+pub(super) fn read_recorded_token(data_path: &Path) -> io::Result<u64> {
+    Ok(parse_file::<RecordedToken>(data_path)?.unwrap_or_default().token)
+}
+
+/// Makes [`LAST_VOTE_LOG_FILE`] name no log, before a restore moves that away with its tokens.
+pub(super) fn forget_log_directory(disk: &Disk, data_path: &Path) -> io::Result<()> {
+    let text = format_json(&RecordedToken { token: find_greatest_token(data_path) });
+    disk.replace_file(&data_path.join(LAST_VOTE_LOG_FILE), text.as_bytes())
 }
 
 /// Returns whether the last vote is in a directory that has taken the place of another.
@@ -84,10 +117,20 @@ pub(crate) fn record_vote(
     files: &HintFiles,
     damage_log: &DamageLog,
 ) -> io::Result<()> {
+    record_vote_with_token(disk, files, damage_log, draw_token(files.get_data_path(), 0))
+}
+
+/// Like [`record_vote`], with a result of [`draw_token`].
+pub(super) fn record_vote_with_token(
+    disk: &Disk,
+    files: &HintFiles,
+    damage_log: &DamageLog,
+    token: u64,
+) -> io::Result<()> {
     let data_path = files.get_data_path();
     let is_substitute =
         is_last_vote_in_substitute(data_path)? || is_last_vote_elsewhere(data_path)?;
-    record_log(disk, files, damage_log, is_substitute)
+    record_log(disk, files, damage_log, is_substitute, token)
 }
 
 /// Like [`record_vote`], after the log of the last vote was copied to `vote-log/`.
@@ -96,7 +139,7 @@ pub(super) fn record_copied_log(
     files: &HintFiles,
     damage_log: &DamageLog,
 ) -> io::Result<()> {
-    record_log(disk, files, damage_log, false)
+    record_log(disk, files, damage_log, false, draw_token(files.get_data_path(), 0))
 }
 
 fn record_log(
@@ -104,16 +147,16 @@ fn record_log(
     files: &HintFiles,
     damage_log: &DamageLog,
     is_substitute: bool,
+    token: u64,
 ) -> io::Result<()> {
     let data_path = files.get_data_path();
     let last = read_file(data_path)?;
-    let log_tokens = read_tokens(data_path).unwrap_or_default();
     let current = LastVoteLog {
         data_directory: read_directory_id(data_path)?,
         log_directory: read_log_directory_id(data_path)?,
         was_missing: false,
         is_substitute,
-        token: draw_token(log_tokens.into_iter().chain(last.map(|it| it.token))),
+        token,
     };
     if last.is_some_and(|last| last.was_missing && last.log_directory != current.log_directory) {
         damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
@@ -144,15 +187,19 @@ pub(crate) fn record_missing_log(
         return files.store_file(disk, LAST_VOTE_LOG_FILE, text);
     }
     damage_log.record_file(DataDirectory::VOTE_LOG_DIRECTORY.as_ref());
-    files.store_file(disk, LAST_VOTE_LOG_FILE, String::new())
+    files.store_file(disk, LAST_VOTE_LOG_FILE, format_json(&RecordedToken { token: last.token }))
 }
 
-/// Returns a token above `known_tokens`. The clock also keeps it above those that a restore has deleted.
-fn draw_token(known_tokens: impl Iterator<Item = u64>) -> u64 {
+/// Returns a token above `known_token` and those of `data_path`. The clock also keeps it above lost ones.
+pub(super) fn draw_token(data_path: &Path, known_token: u64) -> u64 {
     let now_ns = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_nanos() as u64);
     let step = u64::from(rand::random::<u16>()) + 1;
     // Only an edited token overflows.
-    known_tokens.fold(now_ns, u64::max).checked_add(step).unwrap_or(now_ns)
+    now_ns.max(known_token).max(find_greatest_token(data_path)).checked_add(step).unwrap_or(now_ns)
+}
+
+fn find_greatest_token(data_path: &Path) -> u64 {
+    read_log_token(data_path).unwrap_or(0).max(read_recorded_token(data_path).unwrap_or(0))
 }
 
 fn read_tokens(data_path: &Path) -> io::Result<Vec<u64>> {
@@ -161,13 +208,16 @@ fn read_tokens(data_path: &Path) -> io::Result<Vec<u64>> {
 }
 
 fn read_file(data_path: &Path) -> io::Result<Option<LastVoteLog>> {
-    let bytes = match read_from_device(&data_path.join(LAST_VOTE_LOG_FILE), 0..MAX_FILE_BYTES) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
-        bytes => bytes?,
-    };
+    let last = parse_file::<LastVoteLog>(data_path)?;
     let data_directory = read_directory_id(data_path)?;
-    let last = serde_json::from_slice::<LastVoteLog>(&bytes).ok();
     Ok(last.filter(|last| last.data_directory == data_directory))
+}
+
+fn parse_file<T: DeserializeOwned>(data_path: &Path) -> io::Result<Option<T>> {
+    match read_from_device(&data_path.join(LAST_VOTE_LOG_FILE), 0..MAX_FILE_BYTES) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(None),
+        bytes => Ok(serde_json::from_slice(&bytes?).ok()),
+    }
 }
 
 fn read_log_directory_id(data_path: &Path) -> io::Result<DirectoryId> {

@@ -45,20 +45,20 @@ pub struct LogQueue {
 }
 
 /// Performs the commands of `queue` until it is stopped. After an error it reports no further sync.
-/// It calls `handle_first_vote` once the log has a durable vote of this process, before it reports that.
+/// Once the log has a durable vote of this process, it calls `handle_votes` before it reports each sync.
 /// It calls `handle_new_file` at its start and after each rotation, before it reports another sync.
 pub fn run_log_thread(
     mut log: VoteLog,
     queue: Arc<LogQueue>,
     core: CoreHandle,
     ledger_queue: Arc<LedgerQueue>,
-    handle_first_vote: impl FnOnce() -> io::Result<()>,
+    mut handle_votes: impl FnMut() -> io::Result<()>,
     handle_new_file: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     handle_new_file()?;
     // `None` from the request of a rotation until the core performs it.
     let mut rotation_bytes = Some(if log.has_outdated_format() { 0 } else { ROTATION_BYTES });
-    let (mut next_key, mut handle_first_vote) = (None, Some(handle_first_vote));
+    let mut next_key = None;
     while let Some(commands) = queue.commands.take_all(None) {
         let command_bytes = commands.iter().map(LogCommand::count_bytes).sum();
         let mut last_ticket = None;
@@ -93,8 +93,8 @@ pub fn run_log_thread(
             let started_at = Instant::now();
             log.sync()?;
             core.metrics.record_vote_log_sync(started_at.elapsed());
-            if let Some(handle_vote) = handle_first_vote.take_if(|_| log.has_tracked_vote()) {
-                handle_vote()?;
+            if log.has_tracked_vote() {
+                handle_votes()?;
             }
             core.push_event(Event::Synced(ticket));
         }

@@ -13,7 +13,7 @@ use kiravale_ledger::{
 use kiravale_types::Timestamp;
 
 use crate::DataDirectory;
-use crate::storage::last_vote_log::LAST_VOTE_LOG_FILE;
+use crate::storage::last_vote_log::forget_log_directory;
 use crate::storage::volumes::{
     REPLACED_PREFIX, create_private_directory, install_files, list_entries, list_state_directories,
     move_files,
@@ -171,7 +171,7 @@ fn remove_marker(data_path: &Path, name: &str) -> std::io::Result<()> {
 
 /// The vote log goes first, so no crash leaves it beside an older ledger.
 fn move_state_aside(data_path: &Path, aside_name: &str) -> Result<Vec<PathBuf>> {
-    Disk::default().remove_file(&data_path.join(LAST_VOTE_LOG_FILE))?;
+    forget_log_directory(&Disk::default(), data_path)?;
     let mut aside_paths = vec![data_path.join(aside_name)];
     for (name, kind) in [
         (DataDirectory::VOTE_LOG_DIRECTORY, DirectoryKind::VoteLog),

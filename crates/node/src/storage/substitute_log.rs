@@ -73,6 +73,12 @@ pub(crate) fn update_links(disk: &Disk, data_path: &Path, is_substitute: bool) -
     Ok(())
 }
 
+/// Returns whether the links are those of the log that the data directory names for its last vote.
+pub(super) fn has_linked_last_vote(data_path: &Path) -> io::Result<bool> {
+    let origin = read_stored_id(data_path, ORIGIN_FILE);
+    origin.map_or(Ok(false), |id| is_directory_of_last_vote(data_path, id))
+}
+
 /// Copies the linked log to `vote-log/`, if that holds an earlier log of another directory. The vote log
 /// must be closed.
 pub(crate) fn restore_linked_log(
@@ -83,7 +89,9 @@ pub(crate) fn restore_linked_log(
     let data_path = files.get_data_path();
     let [link_path, log_path] =
         [LINK_DIRECTORY, DataDirectory::VOTE_LOG_DIRECTORY].map(|name| data_path.join(name));
-    let Some(origin) = read_stored_id(data_path, ORIGIN_FILE) else { return Ok(()) };
+    if !has_linked_last_vote(data_path)? {
+        return Ok(());
+    }
     let find_write_time = |path| find_last_write(path, Some(DirectoryKind::VoteLog));
     let is_interrupted_copy = || {
         read_stored_id(data_path, DESTINATION_FILE)
@@ -97,7 +105,6 @@ pub(crate) fn restore_linked_log(
     };
     if (is_interrupted_copy() || has_earlier_log()?)
         && is_last_vote_elsewhere(data_path)?
-        && is_directory_of_last_vote(data_path, origin)?
         && UnauthenticatedLog::read_with_filter(Disk::default(), &link_path, |_| false)
             .is_ok_and(|log| log.is_ok())
     {

@@ -26,6 +26,7 @@ use crate::storage::data_directory::OwnKeys;
 use crate::storage::directory_guard::{LedgerUse, find_ledger_use};
 use crate::storage::key_check::check_retired_key;
 use crate::storage::log_recovery::{has_earlier_start, recover_log, track_votes, upgrade_log};
+use crate::storage::run_counter::check_run_counter;
 
 /// After this time without a later set, the start fails with [`MissingSetChange`].
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,6 +56,7 @@ pub(crate) fn check_stored_files(
         VoteLog::check_access(disk.clone(), &path)
             .with_context(|| format!("cannot open the vote log in {}", path.display()))?;
     }
+    check_run_counter(&directory.path, committee.get_ledger_id())?;
     Ok((committee, key))
 }
 

@@ -35,14 +35,16 @@ use crate::membership::Follower;
 use crate::storage::data_directory::{OwnKeys, find_own_descriptor, find_own_index};
 use crate::storage::key_replacement::load_key_succession;
 use crate::storage::last_vote_log::{
-    LAST_VOTE_LOG_FILE, is_last_vote_elsewhere, record_missing_log, record_vote,
+    LAST_VOTE_LOG_FILE, is_last_vote_elsewhere, record_missing_log,
 };
 use crate::storage::ledger_thread::LedgerCommand;
 use crate::storage::log_recovery::{has_log_file, is_current_log, replace_log_key};
 use crate::storage::log_thread::run_log_thread;
+use crate::storage::run_counter::admit_replacement_log;
 use crate::storage::state_replacement::remove_staged_files;
 use crate::storage::storage_secret::KeyReplacer;
 use crate::storage::substitute_log::{is_substitute, restore_linked_log, update_links};
+use crate::storage::vote_recorder::VoteRecorder;
 
 /// Dropping it stops and joins every thread, in the order of the fields.
 pub(super) struct NodeRuntime {
@@ -66,6 +68,7 @@ impl NodeRuntime {
         let Environment { directory, disk, monitor, .. } = environment;
         restore_linked_log(disk, &directory.guard.hint_files, &monitor.damage_reporter.log)
             .context("cannot copy the later vote log of the substitute")?;
+        admit_replacement_log(disk, &directory.path, &directory.genesis.compute_ledger_id())?;
         let (ledger, keys) = {
             let _runtime_context = api_runtime.enter();
             open_ledger(environment, &api_runtime)?
@@ -328,24 +331,13 @@ fn spawn_log_worker(
         let is_substitute = is_substitute(&path).unwrap_or(false);
         move || update_links(&disk, &path, is_substitute)
     };
-    let (disk, damage_log) = (disk.clone(), monitor.damage_reporter.log.clone());
-    let (guard, secret_file) = (directory.guard.clone(), directory.secret_file.clone());
-    let handle_first_vote = move || {
-        let is_elsewhere = is_last_vote_elsewhere(guard.hint_files.get_data_path())?;
-        let result = match record_vote(&disk, &guard.hint_files, &damage_log) {
-            // A start would take the other directory's log for current, so this vote must not be sent.
-            Err(error) if is_elsewhere => return Err(error),
-            result => result.map_err(Into::into),
-        };
-        // No vote depends on these writes, and the next start repeats them.
-        if let Err(error) = result.and_then(|()| secret_file.drop_replaced_secrets(&disk)) {
-            tracing::warn!(error = format!("{error:#}"), "cannot record the current vote log");
-        }
-        Ok(())
-    };
+    let recorder = VoteRecorder::new(directory, disk.clone(), monitor.damage_reporter.log.clone());
     let (core, ledger_queue) = (services.core.clone(), services.ledger_queue.clone());
-    let run =
-        |queue| run_log_thread(log, queue, core, ledger_queue, handle_first_vote, handle_new_file);
+    let run = move |queue| {
+        recorder.record_votes(|handle_votes| {
+            run_log_thread(log, queue, core, ledger_queue, handle_votes, handle_new_file)
+        })
+    };
     Ok(services.spawner.spawn_worker(
         "vote-log",
         &services.log_queue,

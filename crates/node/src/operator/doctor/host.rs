@@ -30,6 +30,8 @@ const MIN_TCP_BUFFER_BYTES: usize = 2 * kiravale_proto::STREAM_WINDOW_BYTES as u
 /// The vote log alone can take this much during a backlog.
 const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
 const LOW_AVAILABLE_PERCENT: u64 = 15;
+/// The `f_type` in statfs(2) of file systems that can serve a read from a cache other than the page cache.
+const SELF_CACHING_TYPES: [(u32, &str); 2] = [(0x2fc1_2fc1, "ZFS"), (0x6573_5546, "FUSE")];
 const SYNC_SAMPLE_COUNT: usize = 21;
 /// Each commit waits for one or two fsyncs.
 const MAX_SYNC_LATENCY: Duration = Duration::from_millis(10);
@@ -179,6 +181,20 @@ pub(super) fn check_sync_latency(data_path: &Path) -> Result<(Severity, String)>
     } else {
         (Severity::Warning, format!("{message}, expected at most {MAX_SYNC_LATENCY:?}"))
     })
+}
+
+pub(super) fn check_device_reads(data_path: &Path) -> Result<(Severity, String)> {
+    for path in list_state_directories(data_path) {
+        let magic = rustix::fs::statfs(&path)?.f_type as u32;
+        if let Some((_, name)) = SELF_CACHING_TYPES.iter().find(|(it, _)| *it == magic) {
+            let message = format!(
+                "{path:?} is on {name}, whose own cache can hide an edit of the device from the \
+                 ledger's checks; use ext4 or XFS"
+            );
+            return Ok((Severity::Warning, message));
+        }
+    }
+    Ok((Severity::Ok, "the ledger's checks bypass or evict the page cache".to_owned()))
 }
 
 pub(super) fn check_damage_history(path: &Path) -> Result<(Severity, String)> {

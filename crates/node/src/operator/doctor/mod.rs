@@ -3,6 +3,7 @@
 
 mod governance;
 mod host;
+mod key_directory;
 mod peers;
 
 use std::path::Path;
@@ -65,6 +66,11 @@ pub async fn diagnose_validator(path: &Path) -> Vec<Finding> {
     findings.push(Finding::new("disk space", host::check_disk_space(path)));
     findings.push(Finding::new("disk latency", host::check_sync_latency(path)));
     findings.push(Finding::new("stored files", host::check_damage_history(path)));
+    findings.push(Finding::new("device reads", host::check_device_reads(path)));
+    findings.push(Finding::new(
+        "key directory",
+        key_directory::check_key_directory(&subject.directory),
+    ));
     findings.push(Finding::new("upgrade", governance::check_binaries(path)));
     match peers::check_cluster(subject).await {
         Ok(cluster_findings) => findings.extend(cluster_findings),

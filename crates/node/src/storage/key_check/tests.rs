@@ -433,7 +433,6 @@ fn only_a_rotation_in_the_ledger_of_init_deletes_a_key_of_the_key_directory() {
 
 /// K1011. The key directory is one of release 0.4.0, and its first two starts have the editor's volume.
 #[test]
-#[should_panic(expected = "the live key is deleted")]
 fn foreign_data_volume_at_the_first_start_never_destroys_the_live_key() {
     let (own_set, key_directory) = (TestConsortium::new(5, 1), TempDir::new().unwrap());
     let (key, key_directory) = (&own_set.validator_keys[0], key_directory.path());
