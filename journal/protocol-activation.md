@@ -29,3 +29,14 @@ with its protocol, and not with `INITIAL_PROTOCOL`. It must keep `upgrade protoc
 | How does such a cluster activate 5? | The running binary counts as staged | Activating at the start, for which no certificate exists |
 
 A client that replays only entries takes a new ledger for one of protocol 4. It reads neither the protocol nor the quotas from that registry.
+
+## Protocol 6
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What makes 0.5.0 refuse such a ledger? | The protocol field that format 5 already has | Format 6: no file's layout needs it |
+| Which stored states guard the new BFT mode? | Clusters that the real 0.5.0 left in a handover, with unfinalized proposals, and in an open view | The fixture of the earlier releases alone, whose logs end in optimistic mode |
+| How do tests get a ledger of protocol 4? | From the fixture of 0.4.0 | Building two releases in CI |
+
+A wrong guess: killing one of four validators does not hold BFT mode, because optimistic mode continues with a quorum. The generator stalls the leaders once, and the missing validator then prevents the seal.
+K820 and K1033 are bugs of the binary 0.4.0, so their tests now assert the correct behavior of 0.5.0, and nothing runs the old ones.

@@ -116,7 +116,8 @@ def test_a_validator_starts_with_the_faults_example(new_devnet: Devnet) -> None:
 
 
 def test_the_remote_benchmark_runs_on_one_machine(checkout: Consortium) -> None:
-    steps, edit = read_examples("remote-benchmarks.md")
+    (steps,) = read_examples("remote-benchmarks.md", "Steps")
+    (edit,) = read_examples("remote-benchmarks.md", "Faults")
     (faults,) = read_examples("remote-benchmarks.md", None, "toml")
     (checkout.working_directory / "w.toml").write_text(WORKLOAD)
     (checkout.working_directory / "faults.toml").write_text(faults)

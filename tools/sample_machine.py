@@ -1,4 +1,4 @@
-"""Record a validator's metrics and its machine's counters once per second, for time_breakdown.py."""
+"""Record a machine's counters and its validator's metrics once per second, for time_breakdown.py."""
 
 import argparse
 import gzip
@@ -6,6 +6,7 @@ import json
 import time
 from collections import Counter
 from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -13,13 +14,13 @@ CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "ste
 
 
 def read_metrics(url: str) -> dict[str, float]:
-    with urlopen(url, timeout=1) as response:
+    with urlopen(url, timeout=0.8) as response:
         lines = response.read().decode().splitlines()
     rows = (line.rsplit(" ", 1) for line in lines if line.startswith("kiravale_"))
     return {
         name.removeprefix("kiravale_"): float(value)
         for name, value in rows
-        if "member=" not in name
+        if "member=" not in name and "_bucket{" not in name
     }
 
 
@@ -49,12 +50,16 @@ def read_thread_times(process_id: int) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("process_id", type=int)
     parser.add_argument("output_path", type=Path, help="a .jsonl.gz file")
     parser.add_argument(
         "--start-time", type=int, required=True, help="that of `bench drive`"
     )
     parser.add_argument("--duration-s", type=int, required=True)
+    parser.add_argument(
+        "--process-id-file",
+        type=Path,
+        help="holds the validator's current process id; omit it on a load machine",
+    )
     parser.add_argument("--metrics-url", default="http://127.0.0.1:7300/metrics")
     arguments = parser.parse_args()
     with gzip.open(arguments.output_path, "wt", compresslevel=1) as output:
@@ -62,11 +67,13 @@ def main() -> None:
             time.sleep(max(0, arguments.start_time + second - time.time()))
             sample = {"second": second, "time": time.time()} | read_machine_counters()
             try:
-                sample |= read_thread_times(arguments.process_id)
-                sample |= read_metrics(arguments.metrics_url)
-            except OSError as error:
-                print(f"second {second} has no sample: {error}")
-                continue
+                if arguments.process_id_file:
+                    process_id = int(arguments.process_id_file.read_text())
+                    counters = read_thread_times(process_id)
+                    sample |= counters | read_metrics(arguments.metrics_url)
+                    sample["process_id"] = process_id
+            except (OSError, ValueError, HTTPException) as error:
+                print(f"second {second} has only the machine's counters: {error}")
             print(json.dumps(sample), file=output, flush=True)
 
 
