@@ -6,7 +6,7 @@ use std::io;
 use ahash::AHashMap;
 use kiravale_types::governance::RegistryIndex;
 use kiravale_types::stream::{StreamId, StreamState};
-use kiravale_types::{Position, PublicKey, Registry, RequestId, RequestKey};
+use kiravale_types::{EntryKind, Position, PublicKey, Registry, RequestId, RequestKey};
 
 use super::StreamChanges;
 use crate::LedgerBlock;
@@ -46,10 +46,12 @@ pub struct IdQuery {
 #[derive(Debug, Default, Clone)]
 pub struct MemoryIndex {
     entries: AHashMap<RequestId, IdEntries>,
-    /// The id and the `after` of the entries of each block, by its first position.
-    link_inputs: BTreeMap<Position, Vec<(RequestId, Option<RequestId>)>>,
+    /// The id and the `after` of the entries of each block, by its first position. A rejection has none.
+    link_inputs: BTreeMap<Position, Vec<Option<LinkInputs>>>,
     streams: StreamChanges,
 }
+
+type LinkInputs = (RequestId, Option<RequestId>);
 
 impl IdQuery {
     /// Returns the query that R2 defines for `key`.
@@ -79,7 +81,10 @@ impl MemoryIndex {
             let entries = self.entries.entry(request_id).or_insert_with(|| Vec::with_capacity(1));
             entries.push((client, entry.position));
         }
-        let inputs = block.entries.iter().map(|it| (it.get_key().request_id, it.get_after()));
+        let inputs = block.entries.iter().map(|it| {
+            (it.get_kind() != EntryKind::Rejection)
+                .then(|| (it.get_key().request_id, it.get_after()))
+        });
         self.link_inputs.insert(block.get_first_position(), inputs.collect());
         self.streams.extend(block.iter_stream_states());
     }
@@ -94,8 +99,9 @@ impl RequestIndex for MemoryIndex {
     fn find_link_hash(&self, _: RequestId, position: Position) -> io::Result<[u8; 8]> {
         let block = self.link_inputs.range(..=position).next_back();
         let (start, inputs) = block.expect("a look-up returned `position`");
-        let (request_id, after) = inputs[(position.0 - start.0) as usize];
-        Ok(RequestId::new_link(request_id, after).get_link_hash())
+        let link = inputs[(position.0 - start.0) as usize]
+            .map(|(id, after)| RequestId::new_link(id, after));
+        Ok(link.map_or(RequestId::REJECTION_LINK_HASH, |link| link.get_link_hash()))
     }
 
     fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
