@@ -166,7 +166,7 @@ fn read_once(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> io::Re
     let _timer = begin_operation(FileOperation::Read, path)?;
     #[cfg(feature = "fault-injection")]
     super::faults::check_block_read(file, offset..offset + buffer.len() as u64)?;
-    file.read_at(buffer, offset)
+    super::cached_reads::read_at(file, buffer, offset)
 }
 
 /// Makes the next read of `offsets` through `file` reach the device.

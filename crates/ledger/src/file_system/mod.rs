@@ -1,5 +1,6 @@
 //! The file operations of the vote log, on the real disk or in memory.
 
+mod cached_reads;
 mod device;
 mod disk;
 #[cfg(feature = "fault-injection")]
@@ -17,6 +18,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use cached_reads::run_with_cached_reads;
 pub use device::read_from_device;
 pub(crate) use device::{BLOCK_BYTES, check_file_readable, read_available};
 pub use disk::{Disk, DiskFile};
