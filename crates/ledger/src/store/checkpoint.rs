@@ -16,6 +16,7 @@ use kiravale_types::{ChainState, Committee};
 use super::fingerprints::Fingerprint;
 use super::index::{
     ClientRecord, IdTimes, KeyHasher, MERGE_STEP_KEY_COUNT, Memtable, Run, RunDescriptor, RunKind,
+    RunSet,
 };
 use super::layout::{CHECKPOINT_FILE, INDEX_DIRECTORY, new_damage_error, restore_file};
 use super::manifest::Manifest;
@@ -230,7 +231,7 @@ impl Shared {
 
         let mut catalog = self.catalog.lock();
         let is_first = catalog.checkpoint.end_offset == 0;
-        let runs = sort_runs(self.state.read().runs.iter().cloned().chain(run).chain(stream_run));
+        let runs = RunSet::new(self.state.read().runs.iter().cloned().chain(run).chain(stream_run));
         let checkpoint = Checkpoint {
             chain_state,
             end_offset: memtable.records.end_offset,
@@ -370,7 +371,7 @@ impl Shared {
         let mut catalog = self.catalog.lock();
         let mut runs = self.state.read().runs.to_vec();
         runs.retain(|run| !inputs.iter().any(|input| Arc::ptr_eq(input, run)));
-        let runs = sort_runs(runs.into_iter().chain([Arc::new(output)]));
+        let runs = RunSet::new(runs.into_iter().chain([Arc::new(output)]));
         let checkpoint = Checkpoint { runs: list_descriptors(&runs), ..catalog.checkpoint.clone() };
         self.store_checkpoint(&mut catalog, checkpoint)?;
         self.state.write().runs = runs;
@@ -395,10 +396,6 @@ impl Shared {
 
 fn list_descriptors(runs: &[Arc<Run>]) -> Vec<RunDescriptor> {
     runs.iter().map(|run| run.descriptor).collect()
-}
-
-fn sort_runs(runs: impl Iterator<Item = Arc<Run>>) -> Arc<[Arc<Run>]> {
-    runs.sorted_by_key(|run| run.descriptor.kind).collect()
 }
 
 /// Whether a run holds streams, and the order of magnitude of its key count.

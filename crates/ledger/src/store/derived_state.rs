@@ -11,7 +11,7 @@ use kiravale_types::encoding::encode;
 use kiravale_types::merkle::Frontier;
 
 use super::checkpoint::Checkpoint;
-use super::index::{KeyHasher, Run, search_stream_runs};
+use super::index::{KeyHasher, ReadMode, RunSet};
 use super::layout::new_damage_error;
 use super::scan::{BlockScan, ScanStart};
 use super::shared::Shared;
@@ -60,7 +60,7 @@ impl Shared {
     fn sum_runs(
         &self,
         checkpoint: &Checkpoint,
-        runs: &[Arc<Run>],
+        runs: &RunSet,
         mut sum: RecordSum,
     ) -> io::Result<RecordSum> {
         for run in runs.iter().filter(|run| run.descriptor.get_id_times().is_some()) {
@@ -89,7 +89,7 @@ impl Shared {
     fn replay_blocks(
         &self,
         checkpoint: &Checkpoint,
-        runs: &[Arc<Run>],
+        runs: &RunSet,
         mut sum: RecordSum,
     ) -> io::Result<Option<RecordSum>> {
         let committee = self.get_committee();
@@ -111,8 +111,9 @@ impl Shared {
                 let (key, link_hash) = (entry.get_key(), entry.compute_link().get_link_hash());
                 sum.add_record(&(key.client, key.request_id, link_hash, position));
             }
-            for (id, state) in block.iter_stream_states() {
-                let stored = search_stream_runs(runs, &self.run_directory.hasher, &id)?;
+            let (ids, states): (Vec<_>, Vec<_>) = block.iter_stream_states().unzip();
+            let stored = runs.find_streams(&self.run_directory.hasher, &ids, ReadMode::Blocking)?;
+            for (id, state, stored) in itertools::izip!(ids, states, stored) {
                 let stored_version = stored.map(|stored| stored.version);
                 has_outdated_stream |= stored_version < Some(state.version);
                 if stored_version == Some(state.version) {

@@ -14,6 +14,7 @@ use super::appender::{Appender, PendingCommit};
 use super::catch_up::Commit;
 use super::layout::rename_denied_files;
 use super::long_commit::StagedBlocks;
+use super::lookups::BlockIndex;
 use super::reader::LedgerReader;
 use super::recovery::recover_ledger;
 use super::set_history::{MissingSetChange, load_complete_committee, parse_history};
@@ -124,11 +125,12 @@ impl Ledger {
         LedgerSyncer(self.shared.clone())
     }
 
-    /// Builds a block without committing it; see [`BlockBuilder::build`].
+    /// Builds a block without committing it; see [`BlockBuilder::build`]. It reads no file itself, but waits
+    /// for the look-ups that [`LedgerReader::prefetch_batch`] has not finished.
     pub fn build(&mut self, draft: &BlockDraft) -> io::Result<Option<Arc<ChainState>>> {
         self.shared.check_usable()?;
         self.release_appended();
-        self.builder.build(draft, &self.get_reader())
+        self.builder.build(draft, &BlockIndex::new(&self.shared, &draft.batches))
     }
 
     /// Discards uncommitted blocks; see [`BlockBuilder::discard_blocks`].

@@ -30,6 +30,7 @@ mod key_replacement;
 mod layout;
 mod ledger;
 mod long_commit;
+mod lookups;
 mod manifest;
 mod opening_gate;
 mod reader;
@@ -64,6 +65,7 @@ pub use layout::{
 };
 pub(crate) use layout::{INDEX_FILES, ROOT_FILES, ignore_damage, is_damage};
 pub use ledger::{Ledger, LedgerSyncer};
+pub use lookups::{PendingLookups, RequestLookup};
 pub use manifest::replace_manifest_key;
 pub use opening_gate::OpeningGate;
 pub use reader::{EntryRange, LedgerReader};

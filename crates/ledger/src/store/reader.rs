@@ -12,9 +12,11 @@ use kiravale_types::{
     RequestId, RequestKey, merkle,
 };
 
-use super::index::EntryLocation;
+use super::index::{EntryLocation, ReadMode};
 use super::layout::new_damage_error;
+use super::lookups::Answers;
 use super::shared::Shared;
+use crate::file_system::run_with_cached_reads;
 use crate::{IdEntries, IdQuery, RequestIndex};
 
 /// The size of a request with no `after`, `trade_id` or payload.
@@ -90,6 +92,16 @@ impl LedgerReader {
         self.watch_read(position.0, read_certificate())
     }
 
+    /// Like [`LedgerReader::read_certificate`], but it fails with [`io::ErrorKind::WouldBlock`] instead of
+    /// waiting for the disk.
+    pub fn try_read_certificate(
+        &self,
+        position: Position,
+        head: &Arc<CertifiedHead>,
+    ) -> io::Result<Option<CommitCertificate>> {
+        run_with_cached_reads(|| self.read_certificate(position, head))
+    }
+
     /// Returns at most `max_count` entries from `start`, whose requests total at most `max_bytes`
     /// and 16 MiB, but at least one. The result is empty if `head` does not cover `start`.
     pub fn read_range(
@@ -132,11 +144,6 @@ impl LedgerReader {
         let registry = &self.get_chain_state().registry;
         let position = self.find_position(IdQuery::new(*key, registry), registry)?;
         Ok(position.filter(|position| position.0 < head.entry_count))
-    }
-
-    /// Returns `false` only if no entry has `id`. It reads no file, and is `false` for most new UUIDv7.
-    pub fn may_contain_id(&self, id: &RequestId) -> bool {
-        self.0.state.read().may_contain_id(id)
     }
 
     /// Returns the certificate of the request with `key`, or `None` if `head` covers none.
@@ -285,11 +292,12 @@ impl LedgerReader {
 
 impl RequestIndex for LedgerReader {
     fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
-        self.0.find_entries(queries)
+        let records = self.0.find_id_records(queries, &Answers::default(), ReadMode::Blocking)?;
+        self.0.resolve_clients(records)
     }
 
     fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
-        self.0.find_stream(id)
+        Ok(self.0.find_streams(&[*id], &Answers::default(), ReadMode::Blocking)?[0])
     }
 
     fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]> {

@@ -176,7 +176,9 @@ impl RecordFile {
     pub fn read_content(&self, index: u64) -> io::Result<Vec<u8>> {
         let mut record = vec![0; self.get_record_bytes()];
         self.file.read().read_at(&mut record, self.get_offset(index))?;
-        self.verify_record(index, &record).map(<[u8]>::to_vec)
+        self.verify_record(index, &record)?;
+        record.truncate(self.content_bytes);
+        Ok(record)
     }
 
     /// Iterates over `indexes`, without the records that lie wholly in a hole.

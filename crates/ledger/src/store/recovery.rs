@@ -15,7 +15,9 @@ use super::certificates::{Certificates, StoredHead, find_last_head};
 use super::checkpoint::{Catalog, Checkpoint, MERGE_WIDTH};
 use super::fingerprints::SegmentFingerprints;
 use super::format_file::FormatFields;
-use super::index::{ClientTable, MemberBounds, Memtable, RunDirectory, Tables, compute_entry_keys};
+use super::index::{
+    ClientTable, MemberBounds, Memtable, RunDirectory, RunSet, Tables, compute_entry_keys,
+};
 use super::layout::{
     self, CHECKPOINT_FILE, INDEX_DIRECTORY, SEGMENT_DIRECTORY, is_damage, new_damage_error,
 };
@@ -260,7 +262,7 @@ impl Recovery<'_> {
             .runs
             .iter()
             .map(|&run| run_directory.open_run(run, options.key.clone()).map(Arc::new));
-        let runs: Arc<[_]> = runs.collect::<io::Result<_>>()?;
+        let runs = RunSet::new(runs.collect::<io::Result<Vec<_>>>()?);
         let head_time = target.map_or(Timestamp(0), |target| target.head.header.timestamp);
         let start = ScanStart { offset, parent: header, frontier };
         let state = State {
@@ -298,6 +300,7 @@ impl Recovery<'_> {
             tables,
             run_directory,
             state: RwLock::new(state),
+            lookups: Default::default(),
             catalog: Mutex::new(Catalog::new(checkpoint)),
             integrity: Default::default(),
             verifications: VerificationTable::new(self.verifications.clone()),

@@ -10,7 +10,6 @@ use std::sync::{Arc, OnceLock};
 
 use kiravale_types::encoding::decode;
 use kiravale_types::merkle::{Frontier, Subtree};
-use kiravale_types::stream::{StreamId, StreamState};
 use kiravale_types::{ChainState, Committee, Digest, Header, Height, Position, RequestId};
 use parking_lot::{Mutex, RwLock};
 
@@ -20,17 +19,17 @@ use super::checkpoint::Catalog;
 use super::failure::{UnusableLedger, copy_error};
 use super::format_file::FormatFields;
 use super::index::{
-    ClientTable, EntryLocation, IndexKey, MemberBounds, Memtable, Run, RunDirectory, Tables,
-    search_stream_runs,
+    ClientTable, EntryLocation, MemberBounds, Memtable, RunDirectory, RunSet, Tables,
 };
 use super::integrity::Integrity;
 use super::layout::{is_damage, new_damage_error};
+use super::lookups::Lookups;
 use super::manifest::{ManifestWriter, Statement};
 use super::scan::ScanStart;
 use super::segment_writer::SegmentWriter;
 use super::segments::Segments;
 use super::verification::VerificationTable;
-use crate::{IdEntries, IdQuery, LedgerBlock, LedgerOptions, StorageKey};
+use crate::{LedgerBlock, LedgerOptions, StorageKey};
 
 #[derive(Debug)]
 pub struct Shared {
@@ -52,6 +51,7 @@ pub struct Shared {
     pub tables: Tables,
     pub run_directory: RunDirectory,
     pub state: RwLock<State>,
+    pub lookups: Lookups,
     pub catalog: Mutex<Catalog>,
     pub integrity: Integrity,
     pub verifications: VerificationTable,
@@ -105,11 +105,11 @@ pub struct State {
     pub active: Memtable,
     /// The predecessor of `active`, until its checkpoint is written.
     pub frozen: Option<Arc<Memtable>>,
-    /// The predecessor of `active`, after its checkpoint is written. It serves only subtree hashes,
-    /// so that the proofs of cached entries need no disk reads.
+    /// The predecessor of `active`, after its checkpoint is written. It spares the proofs of cached
+    /// entries the disk, and keeps [`super::lookups::Answers`] current.
     pub flushed: Option<Arc<Memtable>>,
-    /// The request index and the streams of the blocks before the memtables, sorted by kind.
-    pub runs: Arc<[Arc<Run>]>,
+    /// The request index and the streams of the blocks before the memtables.
+    pub runs: Arc<RunSet>,
     /// The newest blocks, up to the head, each with the end offset of its commit.
     pub cache: VecDeque<(Arc<LedgerBlock>, u64)>,
 }
@@ -137,14 +137,14 @@ impl State {
         self.search_memtables(get_hash).or_else(|| get_hash(self.flushed.as_ref()?))
     }
 
-    /// See [`crate::LedgerReader::may_contain_id`].
+    /// Returns `false` only if no entry has `id`. It is `false` for most new UUIDv7.
     pub fn may_contain_id(&self, id: &RequestId) -> bool {
-        self.runs.iter().any(|run| run.descriptor.may_contain_id(id))
+        self.runs.may_contain_id(id)
             || self.search_memtables(|table| table.contains_id(id).then_some(())).is_some()
     }
 
     /// Returns the first result of `find` for a memtable, the newest first.
-    fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
+    pub fn search_memtables<T>(&self, find: impl FnMut(&Memtable) -> Option<T>) -> Option<T> {
         std::iter::once(&self.active).chain(self.frozen.as_deref()).find_map(find)
     }
 }
@@ -269,88 +269,10 @@ impl Shared {
         })
     }
 
-    fn hash_id(&self, id: &RequestId) -> u64 {
-        self.run_directory.hasher.hash_bytes(&id.0)
-    }
-
-    /// `hash` is [`Shared::hash_id`] of `id`.
-    fn search_runs(
-        &self,
-        runs: &[Arc<Run>],
-        id: &RequestId,
-        hash: u64,
-        output: &mut Vec<(IndexKey, Position)>,
-    ) -> io::Result<()> {
-        let hasher = &self.run_directory.hasher;
-        self.check_derived(
-            (runs.iter().filter(|run| run.descriptor.may_contain_id(id)))
-                .try_for_each(|run| run.find_records(&id.0, hash, hasher, output)),
-        )
-    }
-
     pub fn get_block_offset(&self, height: Height) -> io::Result<u64> {
         let offset =
             self.state.read().search_memtables(|table| table.records.get_block_offset(height));
         offset.map_or_else(|| self.tables.read_block_offset(height), Ok)
-    }
-
-    /// See [`crate::RequestIndex::find_entries`].
-    pub fn find_entries(&self, queries: &[IdQuery]) -> io::Result<Vec<IdEntries>> {
-        let ids: Vec<_> = queries.iter().map(|query| query.key.request_id).collect();
-        let state = self.state.read();
-        let mut records = state.active.find_records(&ids);
-        let is_old = |&index: &usize| state.member_bounds.may_contain(&queries[index]);
-        let old_indexes: Vec<_> = (0..queries.len()).filter(is_old).collect();
-        let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
-        drop(state);
-        let hashes: Vec<_> = old_indexes.iter().map(|&index| self.hash_id(&ids[index])).collect();
-        // Behind a backlog the ids of a member arrive out of order, so each needs several filters.
-        for run in runs.iter() {
-            let queries = old_indexes.iter().zip(&hashes);
-            let queries = queries.filter(|&(&index, _)| run.descriptor.may_contain_id(&ids[index]));
-            run.prefetch_filter(&Vec::from_iter(queries.map(|(_, &hash)| hash)));
-        }
-        for (index, hash) in old_indexes.into_iter().zip(hashes) {
-            if let Some(frozen) = frozen.as_ref().filter(|it| it.contains_id(&ids[index])) {
-                records[index].append(&mut frozen.find_records(&ids[index..=index])[0]);
-            }
-            self.search_runs(&runs, &ids[index], hash, &mut records[index])?;
-        }
-        let state = self.state.read();
-        let get_entry = |(IndexKey { client_number: number, .. }, position)| {
-            let record = state.clients.get_records().get(number as usize);
-            let build_error = || new_damage_error(format!("the index has no client {number}"));
-            Ok((record.ok_or_else(build_error)?.0, position))
-        };
-        let entries =
-            records.into_iter().map(|it| it.into_iter().map(get_entry).collect()).collect();
-        drop(state);
-        self.check_derived(entries)
-    }
-
-    /// See [`crate::RequestIndex::find_stream`].
-    pub fn find_stream(&self, id: &StreamId) -> io::Result<Option<StreamState>> {
-        let state = self.state.read();
-        if let Some(stream) = state.search_memtables(|table| table.streams.get(id).copied()) {
-            return Ok(Some(stream));
-        }
-        let runs = state.runs.clone();
-        drop(state);
-        self.check_derived(search_stream_runs(&runs, &self.run_directory.hasher, id))
-    }
-
-    /// See [`crate::RequestIndex::find_link_hash`].
-    pub fn find_link_hash(&self, request_id: RequestId, position: Position) -> io::Result<[u8; 8]> {
-        let state = self.state.read();
-        if let Some(key) = state.search_memtables(|table| table.get_key(position)) {
-            return Ok(key.link_hash);
-        }
-        let (runs, mut records) = (state.runs.clone(), Vec::new());
-        drop(state);
-        self.search_runs(&runs, &request_id, self.hash_id(&request_id), &mut records)?;
-        let record = records.iter().find(|record| record.1 == position);
-        let build_error = || new_damage_error(format!("the index has no position {position}"));
-        self.check_derived(record.map(|(key, _)| key.link_hash).ok_or_else(build_error))
     }
 }
 

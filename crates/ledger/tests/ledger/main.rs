@@ -14,6 +14,7 @@ mod file_faults;
 mod file_types;
 mod links;
 mod long_certificates;
+mod lookups;
 mod manifest;
 mod member_ids;
 mod protocols;

@@ -209,8 +209,8 @@ fn a_far_future_id_makes_no_later_id_of_its_member_read_the_index() {
     }
     let (reader, head) = (test.ledger.get_reader(), test.ledger.get_head().unwrap());
     let [new_key, old_key] = [1100, 1000].map(|time_ms| sign_at(time_ms).get_key());
-    assert!(!reader.may_contain_id(&new_key.request_id));
+    assert_eq!(reader.find_request_in_memory(&new_key, None).unwrap().get_position(), None);
     assert_eq!(reader.find_request(&new_key, &head.header).unwrap(), None);
-    assert!(reader.may_contain_id(&old_key.request_id));
+    assert_eq!(reader.find_request_in_memory(&old_key, None), None);
     assert!(reader.find_request(&old_key, &head.header).is_err());
 }

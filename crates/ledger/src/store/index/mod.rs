@@ -6,6 +6,7 @@ mod id_times;
 mod memtable;
 mod records;
 mod run;
+mod search;
 mod streams;
 mod tables;
 
@@ -17,8 +18,10 @@ pub use memtable::Memtable;
 pub use records::TableRecords;
 #[cfg(feature = "fault-injection")]
 pub use run::edit_runs;
-pub use run::{KeyHasher, MERGE_STEP_KEY_COUNT, Run, RunDescriptor, RunDirectory, RunKind};
-pub use streams::search_stream_runs;
+pub use run::{
+    KeyHasher, MERGE_STEP_KEY_COUNT, RequestRecord, Run, RunDescriptor, RunDirectory, RunKind,
+};
+pub use search::{ReadMode, RunSet};
 pub use tables::Tables;
 
 /// A request key whose client is replaced by its number in the [`ClientTable`].

@@ -62,11 +62,17 @@ pub enum RunKind {
 
 /// The record of one [`RunKind`].
 pub trait RunRecord: Copy + BorshSerialize + BorshDeserialize {
+    /// The length of each encoded record.
     const MAX_BYTES: usize;
+    /// Where [`RunRecord::get_key`] starts in it.
+    const KEY_OFFSET: usize;
     const PAGE_BYTES: usize = size_of::<u32>() + PAGE_CAPACITY * Self::MAX_BYTES;
 
     /// Returns the bytes by which it is looked up.
     fn get_key(&self) -> &[u8];
+
+    /// Returns whether the look-up of `key` must search `run`, after later runs have yielded `found`.
+    fn is_run_relevant(key: &[u8], run: &RunDescriptor, found: &[Self]) -> bool;
 
     /// Returns the record that replaces both in a merge, or `None` if both stay.
     fn coalesce_records(self, _next: Self) -> Option<Self> {
@@ -103,7 +109,14 @@ pub struct Run {
 #[repr(align(64))]
 struct FilterBlock([u8; FILTER_BLOCK_BYTES]);
 
-type RequestRecord = (IndexKey, Position);
+pub type RequestRecord = (IndexKey, Position);
+
+/// One read of a look-up, with the index of its record.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum RunRead {
+    FilterBlock(u64),
+    Page(u64),
+}
 
 /// Reads a run in hash order.
 struct RunCursor<'a, Record> {
@@ -115,10 +128,15 @@ struct RunCursor<'a, Record> {
 
 impl RunRecord for RequestRecord {
     const MAX_BYTES: usize = size_of::<IndexKey>() + size_of::<Position>();
+    const KEY_OFFSET: usize = size_of::<u32>();
 
     /// The records of one id have one hash, whichever keys signed them (R2).
     fn get_key(&self) -> &[u8] {
         &self.0.request_id.0
+    }
+
+    fn is_run_relevant(key: &[u8], run: &RunDescriptor, _: &[Self]) -> bool {
+        run.may_contain_id(&RequestId(key.try_into().expect("the key is a request id")))
     }
 }
 
@@ -329,40 +347,58 @@ impl RunDirectory {
 }
 
 impl Run {
-    /// Appends every record with `key` to `output`. `hash` is the hash of `key` under `hasher`.
-    pub fn find_records<Record: RunRecord>(
+    /// Returns the first read of the look-up of `hash`, or `None` if the resident filter excludes it.
+    pub(super) fn find_first_read(&self, hash: u64) -> Option<RunRead> {
+        let bucket = self.descriptor.find_bucket(hash);
+        let Some(blocks) = &self.resident_filter else { return Some(RunRead::FilterBlock(bucket)) };
+        blocks[bucket as usize].may_contain(hash).then_some(RunRead::Page(bucket))
+    }
+
+    /// Starts `read` in the kernel, and does not wait.
+    pub(super) fn announce_read(&self, read: RunRead) {
+        match read {
+            RunRead::FilterBlock(index) => self.filter.prefetch_records(index..index + 1),
+            RunRead::Page(index) => self.pages.prefetch_records(index..index + 1),
+        }
+    }
+
+    /// Appends the records with `key` that `read` finds to `output`, and returns the next read in this
+    /// run. `hash` is the hash of `key` under `hasher`.
+    pub(super) fn perform_read<Record: RunRecord>(
         &self,
+        read: RunRead,
         key: &[u8],
         hash: u64,
         hasher: &KeyHasher,
         output: &mut Vec<Record>,
-    ) -> io::Result<()> {
-        let bucket = self.descriptor.find_bucket(hash);
-        let may_contain = match &self.resident_filter {
-            Some(blocks) => blocks[bucket as usize].may_contain(hash),
-            None => self.filter.read_value::<FilterBlock>(bucket)?.may_contain(hash),
-        };
-        if !may_contain {
-            return Ok(());
-        }
-        for index in bucket..self.descriptor.page_count {
-            let page: Vec<Record> = self.pages.read_value(index)?;
-            output.extend(page.iter().filter(|record| record.get_key() == key));
-            if page
-                .get(PAGE_CAPACITY - 1)
-                .is_none_or(|last| hasher.hash_bytes(last.get_key()) > hash)
-            {
-                break;
+    ) -> io::Result<Option<RunRead>> {
+        Ok(match read {
+            RunRead::FilterBlock(index) => (self.filter.read_value::<FilterBlock>(index)?)
+                .may_contain(hash)
+                .then_some(RunRead::Page(index)),
+            RunRead::Page(index) => {
+                // Decoding every record would take as long as the page's MAC.
+                let page = self.pages.read_content(index)?;
+                let mut content = &page[..];
+                let count = u32::deserialize(&mut content)? as usize;
+                let mut records = content.chunks(Record::MAX_BYTES).take(count);
+                let key_range = Record::KEY_OFFSET..Record::KEY_OFFSET + key.len();
+                for mut record in records.clone().filter(|it| it[key_range.clone()] == *key) {
+                    output.push(Record::deserialize(&mut record)?);
+                }
+                let may_overflow = (records.nth(PAGE_CAPACITY - 1))
+                    .is_some_and(|last| hasher.hash_bytes(&last[key_range]) <= hash);
+                (may_overflow && index + 1 < self.descriptor.page_count)
+                    .then_some(RunRead::Page(index + 1))
             }
-        }
-        Ok(())
+        })
     }
 
     /// Loads the resident filter blocks of `hashes`, so that their cache misses overlap.
-    pub fn prefetch_filter(&self, hashes: &[u64]) {
+    pub(super) fn load_filter_blocks(&self, hashes: impl Iterator<Item = u64>) {
         if let Some(blocks) = &self.resident_filter {
-            let get_byte = |&hash: &u64| blocks[self.descriptor.find_bucket(hash) as usize].0[0];
-            std::hint::black_box(hashes.iter().map(get_byte).fold(0, |sum, byte| sum ^ byte));
+            let get_byte = |hash| blocks[self.descriptor.find_bucket(hash) as usize].0[0];
+            std::hint::black_box(hashes.map(get_byte).fold(0, |sum, byte| sum ^ byte));
         }
     }
 

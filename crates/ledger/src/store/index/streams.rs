@@ -5,20 +5,25 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kiravale_types::Position;
 use kiravale_types::stream::{StreamId, StreamState};
 
 use super::run::{RunKind, RunRecord};
-use super::{KeyHasher, Memtable, Run, RunDirectory};
+use super::{KeyHasher, Memtable, ReadMode, Run, RunDescriptor, RunDirectory, RunSet};
 
 /// The state stays encoded and padded, so a look-up decodes only one record of its page.
 pub(super) type StreamRecord = (StreamId, [u8; StreamState::MAX_BYTES]);
 
 impl RunRecord for StreamRecord {
     const MAX_BYTES: usize = size_of::<StreamId>() + StreamState::MAX_BYTES;
+    const KEY_OFFSET: usize = 0;
 
     fn get_key(&self) -> &[u8] {
         &self.0.0
+    }
+
+    fn is_run_relevant(_: &[u8], run: &RunDescriptor, found: &[Self]) -> bool {
+        let RunKind::Streams(max_position) = run.kind else { return false };
+        found.iter().all(|record| decode_state(record).last_position < max_position)
     }
 
     fn coalesce_records(self, next: Self) -> Option<Self> {
@@ -51,24 +56,20 @@ impl RunDirectory {
     }
 }
 
-/// Returns the newest state of the stream `id` in `runs`, which are sorted by kind.
-pub fn search_stream_runs(
-    runs: &[Arc<Run>],
-    hasher: &KeyHasher,
-    id: &StreamId,
-) -> io::Result<Option<StreamState>> {
-    let (hash, mut records) = (hasher.hash_bytes(&id.0), Vec::<StreamRecord>::new());
-    for run in runs.iter().rev() {
-        let may_be_newer =
-            |max: Position| records.iter().all(|it| decode_state(it).last_position < max);
-        match run.descriptor.kind {
-            RunKind::Streams(max_position) if may_be_newer(max_position) => {
-                run.find_records(&id.0, hash, hasher, &mut records)?
-            }
-            _ => break,
-        }
+impl RunSet {
+    /// Returns the newest state of each of the streams `ids`.
+    pub fn find_streams(
+        &self,
+        hasher: &KeyHasher,
+        ids: &[StreamId],
+        mode: ReadMode,
+    ) -> io::Result<Vec<Option<StreamState>>> {
+        let keys = Vec::from_iter(ids.iter().map(|id| &id.0[..]));
+        let choose_newest = |records: Vec<StreamRecord>| {
+            records.iter().map(decode_state).max_by_key(|state| state.version)
+        };
+        Ok(self.find_records(hasher, &keys, mode)?.into_iter().map(choose_newest).collect())
     }
-    Ok(records.iter().map(decode_state).max_by_key(|state| state.version))
 }
 
 fn decode_state((_, bytes): &StreamRecord) -> StreamState {
