@@ -12,8 +12,8 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from system_tests.expected_failures import mark_open_bug, require_promise
-from system_tests.support import SDK_PYTHON, TIMEOUT_S, Devnet, wait_until
+from system_tests.expected_failures import require_promise
+from system_tests.support import SDK_PYTHON, Devnet, wait_until
 from system_tests.test_set_changes import get_set_number, move_validator, rotate_last_key
 
 # Validators dial each silent peer once a second.
@@ -200,7 +200,6 @@ def test_a_start_reports_a_last_certificate_with_a_wrong_checksum(new_devnet: De
     assert has_damage_record(path, "manifest")
 
 
-@mark_open_bug("K551")
 def test_no_connection_thread_reads_the_request_index_from_disk(new_devnet: Devnet) -> None:
     devnet, path = new_devnet, new_devnet.stop_devnet_validator(0)
     (path / "faults.json").write_text('{"checkpoint_interval_bytes": 8000}')
@@ -220,10 +219,12 @@ def test_no_connection_thread_reads_the_request_index_from_disk(new_devnet: Devn
             reads = re.finditer(r"(?m)^(\d+)<api> pread64.*/ledger/index/\d+\.(filter|keys)>", log)
             return [it[0] for it in reads if it[1] in polling_threads]
 
-        # The run with that id may not be in use yet.
-        deadline = time.monotonic() + TIMEOUT_S
-        while time.monotonic() < deadline:
+        def retry_until_run_is_read() -> bool:
+            """The run with that id may not be in use yet."""
             devnet.wait_until_voting(0)
             devnet.run_script(submit_uuid_v4)
             reads = find_blocking_reads()
             require_promise(not reads, f"a connection thread reads the request index: {reads}")
+            return bool(re.search(r"<ledger-lookup> pread64.*\.keys>", log_path.read_text()))
+
+        wait_until(retry_until_run_is_read)

@@ -2,11 +2,12 @@
 //! so a refused request costs no signature verification.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_flow::{Source, find_failure};
+use kiravale_ledger::RequestLookup;
 use kiravale_types::quota::{BucketId, QuotaMeter};
 use kiravale_types::{
     CertifiedHead, EntryKind, Position, PublicKey, Request, RequestError, RequestKey, Role,
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::Handlers;
 use super::authentication::Caller;
 use super::governance::KeyRefusal;
+use super::lookup_queue::LookupQueue;
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
 use crate::common::metrics::{AdmissionOutcome, Stage};
 
@@ -38,6 +40,11 @@ pub(super) const MAX_UNKNOWN_AUTHOR_COUNT: usize = 16_384;
 enum Screening {
     Decided(Decision),
     UnknownAuthor(PublicKey),
+    /// Its author may not submit it now, but a recorded request stays so after a revocation (R2).
+    Unauthorized {
+        request: Request,
+        is_author_undecided: bool,
+    },
 }
 
 impl From<Decision> for Screening {
@@ -55,9 +62,10 @@ impl Handlers {
         source: Option<Source>,
         bytes: Bytes,
         ticket: Ticket,
+        lookups: &mut LookupQueue,
     ) {
-        let metrics = &self.context.core.metrics.admission;
-        if source.is_some_and(|source| !self.flow_control.record_upload(source, bytes.len())) {
+        let (metrics, byte_count) = (&self.context.core.metrics.admission, bytes.len());
+        if source.is_some_and(|source| !self.flow_control.record_upload(source, byte_count)) {
             metrics.count_outcome(AdmissionOutcome::OverCredit);
             return ticket.send_decision(Decision::Refused(RefusalCause::Overloaded));
         }
@@ -65,18 +73,40 @@ impl Handlers {
             Ok(screened) => screened,
             Err(Screening::Decided(decision)) => return ticket.send_decision(decision),
             Err(Screening::UnknownAuthor(author)) => return self.refuse_author(author, ticket),
+            Err(Screening::Unauthorized { request, is_author_undecided }) => {
+                let handlers = self.clone();
+                return lookups.look_up_key(request.get_key(), byte_count, move |lookup| {
+                    handlers.decide_unauthorized(request, is_author_undecided, lookup, ticket);
+                });
+            }
         };
         #[cfg(any(test, feature = "fault-injection"))]
         if let Some(decision) = self.false_replies.forge_decision(&request, &self.context.ledger) {
             return ticket.send_decision(decision);
         }
-        // After a failed look-up, the one that follows verification decides.
-        let recorded = self.find_recorded(&request.get_key());
+        let handlers = self.clone();
+        lookups.look_up_key(request.get_key(), byte_count, move |lookup| {
+            handlers.queue_unless_recorded(caller, source, request, lookup, ticket);
+        });
+    }
+
+    /// After a failed look-up, the one that follows verification decides.
+    fn queue_unless_recorded(
+        &self,
+        caller: Caller,
+        source: Source,
+        request: Request,
+        lookup: Option<RequestLookup>,
+        mut ticket: Ticket,
+    ) {
+        ticket.lookup = lookup;
         // A revoked caller's stream stays open only for its pending submissions. The request may
         // be valid, so it is not rejected. The screening has checked the role of its author.
         if request.get_client() != caller.key && self.authority.check_access(caller).is_err() {
             ticket.send_decision(Decision::Refused(RefusalCause::NotReady));
-        } else if let Ok(Some((position, head))) = recorded {
+        } else if let Some((position, head)) =
+            self.attach_head(lookup.and_then(RequestLookup::get_position))
+        {
             ticket.send_decision(Decision::RecordedUnverified {
                 submitted: request.strip_hint(),
                 source,
@@ -86,6 +116,26 @@ impl Handlers {
         } else {
             self.queue_request(source, request, ticket);
         }
+    }
+
+    fn decide_unauthorized(
+        self: &Arc<Self>,
+        request: Request,
+        is_author_undecided: bool,
+        lookup: Option<RequestLookup>,
+        ticket: Ticket,
+    ) {
+        let decision = match lookup.map(|lookup| self.attach_head(lookup.get_position())) {
+            None => Decision::Refused(RefusalCause::NotReady),
+            Some(Some((position, head))) => {
+                Decision::RecordedUnauthorized { submitted: request, position, head }
+            }
+            Some(None) if is_author_undecided => {
+                return self.refuse_author(request.get_client(), ticket);
+            }
+            Some(None) => Decision::Rejected(Rejection::UnauthorizedAuthor),
+        };
+        ticket.send_decision(decision);
     }
 
     /// Rejects the request only if a linearizable head lacks `author` too.
@@ -145,13 +195,13 @@ impl Handlers {
                 false => AdmissionOutcome::Verified,
             });
         }
-        let tokens = admitted.iter().map(|(_, ticket)| &ticket.order_token);
         // It must not overtake an earlier request of its session.
         let is_inline = admitted.len() == 1
             && permits.num_permits() <= MAX_INLINE_BYTES
-            && tokens.clone().all(|token| Arc::weak_count(token) == 0)
+            && Arc::weak_count(&admitted[0].1.order_token) == 0
+            && self.renew_lookup(&mut admitted[0])
             && self.flow_control.try_reserve_inline_verification();
-        let tokens: Vec<_> = tokens.map(Arc::downgrade).collect();
+        let tokens = Vec::from_iter(admitted.iter().map(|(_, it)| Arc::downgrade(&it.order_token)));
         let handlers = self.clone();
         let handle_results = move |_, results: Vec<Result<(), RequestError>>| {
             let (mut results, mut requests) =
@@ -179,8 +229,7 @@ impl Handlers {
             }
             let core = &handlers.context.core;
             core.metrics.stages.record_stage(Stage::IngressVerification, started_at.elapsed());
-            core.submit_requests(requests, permits);
-            drop(tokens);
+            handlers.submit_after_lookups(requests, permits, tokens);
         };
         if is_inline {
             let results = unverified.iter().map(|it| it.verify(&self.context.ledger_id)).collect();
@@ -190,6 +239,36 @@ impl Handlers {
         let _ = self.context.verification.verify_requests(unverified, handle_results);
     }
 
+    /// Returns whether [`Handlers::register_request`] will need no file for `request`.
+    fn renew_lookup(&self, (request, ticket): &mut (Request, Ticket)) -> bool {
+        ticket.lookup =
+            self.context.ledger.find_request_in_memory(&request.get_key(), ticket.lookup);
+        ticket.lookup.is_some()
+    }
+
+    /// Passes `requests` to the lane, in the order of the calls, once the disk has delivered the states of
+    /// their streams. No verification delays an own batch until then, and `permits` slow down admission.
+    fn submit_after_lookups(
+        self: &Arc<Self>,
+        requests: Vec<Request>,
+        permits: OwnedSemaphorePermit,
+        order_tokens: Vec<Weak<()>>,
+    ) {
+        let (handlers, sequence) = (self.clone(), self.lane_order.allocate_sequence());
+        let (core, lookups) =
+            (self.context.core.clone(), self.context.ledger.prefetch_streams(&requests));
+        let submit = move || {
+            handlers.lane_order.deliver_in_order(sequence, move || {
+                core.submit_requests(requests, permits);
+                drop(order_tokens);
+            });
+        };
+        match lookups {
+            Some(lookups) => lookups.add_callback(submit),
+            None => submit(),
+        }
+    }
+
     /// Answers the requests that arrive by catch-up, and those that time out. It never returns.
     pub(super) async fn supervise_pending_requests(self: &Arc<Self>) {
         loop {
@@ -197,7 +276,8 @@ impl Handlers {
                 let handlers = self.clone();
                 let search = tokio::task::spawn_blocking(move || {
                     let keys = handlers.pending.list_keys();
-                    keys.iter().try_for_each(|key| handlers.resolve_if_recorded(key).map(drop))
+                    keys.iter()
+                        .try_for_each(|key| handlers.resolve_if_recorded(key, None).map(drop))
                 });
                 if let Ok(Err(error)) = search.await {
                     tracing::error!(%error, "cannot look up pending requests");
@@ -239,19 +319,14 @@ impl Handlers {
         let author_role = self.find_role(&request.get_client());
         let is_authorized = may_relay && author_role.is_ok_and(may_submit);
         let Some(source) = source.filter(|_| is_authorized) else {
-            // A recorded request stays so after its author is revoked (R2).
-            let may_read = may_relay && self.authority.check_access(caller).is_ok();
-            let decision = match may_read.then(|| self.find_recorded(&request.get_key())) {
-                Some(Ok(Some((position, head)))) => {
-                    Decision::RecordedUnauthorized { submitted: request, position, head }
-                }
-                Some(Err(_)) => Decision::Refused(RefusalCause::NotReady),
-                _ if may_relay && author_role == Err(KeyRefusal::Undecided) => {
-                    return Err(Screening::UnknownAuthor(request.get_client()));
-                }
-                _ => Decision::Rejected(Rejection::UnauthorizedAuthor),
-            };
-            return Err(decision.into());
+            let is_author_undecided = author_role == Err(KeyRefusal::Undecided);
+            return Err(if may_relay && self.authority.check_access(caller).is_ok() {
+                Screening::Unauthorized { request, is_author_undecided }
+            } else if may_relay && is_author_undecided {
+                Screening::UnknownAuthor(request.get_client())
+            } else {
+                Decision::Rejected(Rejection::UnauthorizedAuthor).into()
+            });
         };
         match find_failure(&status) {
             Some(cause) => Err(Decision::Refused(cause).into()),
@@ -269,10 +344,11 @@ impl Handlers {
         ticket: Ticket,
         is_quota_exhausted: impl FnOnce(&Request) -> bool,
     ) -> Option<Request> {
+        let lookup = ticket.lookup;
         if !self.pending.insert_request(request.clone(), ticket) {
             return None;
         }
-        match self.resolve_if_recorded(&request.get_key()) {
+        match self.resolve_if_recorded(&request.get_key(), lookup) {
             Ok(true) => {}
             Ok(false) if request.get_expires_at() < self.context.clock.read_block_time() => {
                 self.pending.resolve_copy(&request, Decision::Rejected(Rejection::Expired));
@@ -297,20 +373,30 @@ impl Handlers {
         None
     }
 
-    /// Returns whether the ledger holds `key`.
-    fn resolve_if_recorded(&self, key: &RequestKey) -> io::Result<bool> {
-        let Some((position, head)) = self.find_recorded(key)? else { return Ok(false) };
+    /// Returns whether the ledger holds `key`. It reads the disk only if `earlier` is missing, or older than
+    /// a checkpoint interval.
+    fn resolve_if_recorded(
+        &self,
+        key: &RequestKey,
+        earlier: Option<RequestLookup>,
+    ) -> io::Result<bool> {
+        let ledger = &self.context.ledger;
+        let position = match ledger.find_request_in_memory(key, earlier) {
+            Some(lookup) => lookup.get_position(),
+            None => {
+                ledger.get_head().map_or(Ok(None), |it| ledger.find_request(key, &it.header))?
+            }
+        };
+        let Some((position, head)) = self.attach_head(position) else { return Ok(false) };
         self.pending.resolve_key(key, position, &head);
         Ok(true)
     }
 
-    pub(super) fn find_recorded(
+    /// Returns `position`, the result of a look-up, with a head that covers it.
+    pub(super) fn attach_head(
         &self,
-        key: &RequestKey,
-    ) -> io::Result<Option<(Position, Arc<CertifiedHead>)>> {
-        let ledger = &self.context.ledger;
-        let head = ledger.may_contain_id(&key.request_id).then(|| ledger.get_head());
-        let Some(head) = head.flatten() else { return Ok(None) };
-        Ok(ledger.find_request(key, &head.header)?.map(|position| (position, head)))
+        position: Option<Position>,
+    ) -> Option<(Position, Arc<CertifiedHead>)> {
+        Some((position?, self.context.ledger.get_head()?))
     }
 }

@@ -18,6 +18,7 @@ mod http;
 mod http2;
 mod limits;
 mod listener;
+mod lookup_queue;
 mod movable_stream;
 mod pending;
 mod readiness;
@@ -59,6 +60,7 @@ use crate::common::core_handle::CoreHandle;
 #[cfg(any(test, feature = "fault-injection"))]
 use crate::common::false_history::FalseHistorySettings;
 use crate::common::membership::{MembershipReceiver, OwnMembership};
+use crate::common::reorder_buffer::ReorderBuffer;
 use crate::common::verification::VerificationPool;
 use crate::storage::ledger_thread::LedgerObserver;
 use crate::sync::catch_up::Responder;
@@ -100,6 +102,8 @@ struct Handlers {
     flow_control: FlowControl,
     uploads: Arc<Uploads>,
     pending: PendingTable,
+    /// Of the verified requests that wait for the look-ups of their streams.
+    lane_order: ReorderBuffer,
     unknown_author_permits: Arc<Semaphore>,
     /// Held for each paced verification of a token.
     verification_queue: tokio::sync::Mutex<()>,
@@ -128,6 +132,7 @@ impl Api {
             flow_control: FlowControl::new(own_member, member_count),
             uploads: Arc::new(Uploads::new(own_member, member_count, context.link_mbit_s)),
             pending: PendingTable::default(),
+            lane_order: ReorderBuffer::default(),
             unknown_author_permits: Semaphore::new(admission::MAX_UNKNOWN_AUTHOR_COUNT).into(),
             verification_queue: Default::default(),
             reads: ReadResources::new(context.read_limits, context.trade_index.clone()),

@@ -8,6 +8,7 @@ pub(super) use kiravale_flow::RefusalCause;
 use kiravale_flow::{
     Credit, Demand, MAX_STREAM_REQUEST_COUNT, PeerReporter, Source, choose_alternatives,
 };
+use kiravale_ledger::RequestLookup;
 use kiravale_types::governance::GovernanceError;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 use kiravale_types::merkle::PathBuilder;
@@ -21,6 +22,7 @@ use super::Handlers;
 use super::authentication::Caller;
 use super::grpc::encode_refusal;
 use super::limits::{Call, RetainedBytes};
+use super::lookup_queue::LookupQueue;
 use super::reads::{ReplyCharge, ReplyKind, ReplyQueue};
 use crate::common::metrics::{AdmissionOutcome, Stage};
 
@@ -45,6 +47,7 @@ pub(super) struct Session {
     receiver: mpsc::UnboundedReceiver<Notice>,
     /// Its decisions count as open.
     reply_queue: ReplyQueue<Decided>,
+    lookups: LookupQueue,
     order_token: Arc<()>,
     open_count: usize,
     open_bytes: usize,
@@ -66,6 +69,8 @@ pub(super) struct Ticket {
     pub is_traced: bool,
     /// Its session's. Each request of that session in the verification pool holds a weak reference.
     pub order_token: Arc<()>,
+    /// The last look-up of its request.
+    pub lookup: Option<RequestLookup>,
     tag: u64,
     byte_count: usize,
     charged_call: Weak<Call>,
@@ -80,6 +85,8 @@ pub(super) struct Decided {
     decided_at: Option<Instant>,
     byte_count: usize,
     decision: Decision,
+    /// That of its ticket.
+    lookup: Option<RequestLookup>,
     /// Present if what the entry has beyond `byte_count` counts as a read.
     reply_charge: Option<ReplyCharge>,
     _charge: Option<RetainedBytes>,
@@ -167,6 +174,7 @@ impl Session {
         let source = handlers.find_submitting_member(caller).map(Source::Uncredited);
         Self {
             reply_queue: ReplyQueue::new(handlers.clone(), caller),
+            lookups: LookupQueue::new(handlers.context.ledger.clone()),
             handlers,
             caller,
             source,
@@ -192,6 +200,7 @@ impl Session {
 
     /// Charges `call` for each decision, which holds its request, until its outcome is built.
     pub fn charge_decisions(&mut self, call: Weak<Call>) {
+        self.lookups.charged_call = call.clone();
         self.charged_call = call;
     }
 
@@ -235,7 +244,7 @@ impl Session {
         let ticket = self.create_ticket(tag, bytes.len());
         // A slice would keep the decoder's whole buffer alive, while only its own length is counted.
         let bytes = Bytes::copy_from_slice(&bytes);
-        self.handlers.admit_request(self.caller, self.source, bytes, ticket);
+        self.handlers.admit_request(self.caller, self.source, bytes, ticket, &mut self.lookups);
     }
 
     /// Answers with the certificate of `key`, or with [`Rejection::Absent`].
@@ -244,11 +253,19 @@ impl Session {
         let state = self.handlers.context.ledger.get_chain_state();
         let is_own_key = self.source.is_some()
             && state.get_role(&key.client) == state.get_role(&self.caller.key);
-        let recorded = is_own_key.then(|| self.handlers.find_recorded(key).ok()?).flatten();
-        let recorded = recorded.filter(|_| self.handlers.check_read_access(self.caller).is_ok());
-        self.create_ticket(tag, 0).send_decision(match recorded {
-            Some((position, head)) => Decision::Found { signature, position, head },
-            None => Decision::Rejected(Rejection::Absent),
+        let (handlers, caller, ticket) =
+            (self.handlers.clone(), self.caller, self.create_ticket(tag, 0));
+        if !is_own_key {
+            return ticket.send_decision(Decision::Rejected(Rejection::Absent));
+        }
+        self.lookups.look_up_key(*key, 0, move |lookup| {
+            let recorded = handlers.attach_head(lookup.and_then(RequestLookup::get_position));
+            ticket.send_decision(match recorded {
+                Some((position, head)) if handlers.check_read_access(caller).is_ok() => {
+                    Decision::Found { signature, position, head }
+                }
+                _ => Decision::Rejected(Rejection::Absent),
+            });
         });
     }
 
@@ -267,6 +284,7 @@ impl Session {
         let (decided, charge) = loop {
             let notice = tokio::select! {
                 biased;
+                () = self.lookups.continue_waiters(), if !self.lookups.is_empty() => continue,
                 Some(charged) = self.reply_queue.receive_reply() => break charged,
                 notice = self.receiver.recv() => notice.expect("the session holds a sender"),
             };
@@ -301,7 +319,13 @@ impl Session {
     /// Returns the tag and the outcome that `notice` leads to, if any.
     pub async fn build_outcome(&mut self, notice: Notice) -> Option<(u64, Outcome)> {
         let Notice::Decided(Decided {
-            tag, byte_count, decided_at, decision, reply_charge, ..
+            tag,
+            byte_count,
+            decided_at,
+            decision,
+            lookup,
+            reply_charge,
+            ..
         }) = notice
         else {
             return None;
@@ -312,7 +336,8 @@ impl Session {
                 let certificate = self.read_certificate(charge, position, head).await;
                 let Some(certificate) = certificate.filter(|it| it.entry.request == submitted)
                 else {
-                    let ticket = self.create_ticket(tag, byte_count);
+                    let mut ticket = self.create_ticket(tag, byte_count);
+                    ticket.lookup = lookup;
                     self.handlers.queue_request(source, submitted, ticket);
                     return None;
                 };
@@ -385,6 +410,7 @@ impl Session {
             arrived_at: Instant::now(),
             is_traced: false,
             order_token: self.order_token.clone(),
+            lookup: None,
             tag,
             byte_count,
             charged_call: self.charged_call.clone(),
@@ -447,6 +473,7 @@ impl Ticket {
                 decided_at: self.is_traced.then(Instant::now),
                 byte_count: self.byte_count,
                 decision,
+                lookup: self.lookup,
                 reply_charge: None,
             }));
         }

@@ -14,4 +14,5 @@ pub mod process_limits;
 pub mod progress;
 pub mod queue;
 pub mod quorum_client;
+pub mod reorder_buffer;
 pub mod verification;

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kiravale_consensus::{
-    Action, Backlogs, Config, Event, LinkRates, Now, Phase, Recipient, RecoveredState, Route,
-    Status, Validator,
+    Action, Backlogs, Config, Event, LinkRates, Now, Phase, Recipient, Record, RecoveredState,
+    Route, Status, Validator,
 };
 use kiravale_network::{Channel, Priority, Transport};
-use kiravale_types::{Committee, Height, SecretKey, ValidatorIndex};
+use kiravale_types::{Batch, Committee, Height, SecretKey, ValidatorIndex};
 use tokio::sync::watch;
 
 use super::stage_trace::StageTrace;
@@ -284,7 +284,13 @@ impl Dispatcher {
                     };
                     send_frame(recipient, Channel::Lane, route.encode_frame(&batch), priority);
                 }
-                Action::Log(record) => log_commands.push(LogCommand::Append(record.encode())),
+                Action::Log(record) => {
+                    // The core logs each batch that it accepts, its own too.
+                    if let Record::Batch(batch) = &record {
+                        self.api.get_context().ledger.prefetch_batch(batch);
+                    }
+                    log_commands.push(LogCommand::Append(record.encode()));
+                }
                 Action::Sync(ticket) => log_commands.push(LogCommand::Sync(ticket)),
                 Action::RotateLog(records) => {
                     let records = records.iter().map(|record| record.encode()).collect();
@@ -313,7 +319,21 @@ impl Dispatcher {
         // The ledger's commands go first: the log's thread queues a rotation's pruning behind them.
         self.ledger_queue.extend(ledger_commands, true);
         self.log_queue.push_commands(log_commands);
-        self.verification_pool.verify_batches(unverified_batches, is_verification_urgent);
+        self.verify_after_lookups(unverified_batches, is_verification_urgent);
+    }
+
+    /// A leader orders only verified batches, so its block holds only those whose look-ups are done, however
+    /// slow the disk is. The wait counts as a verification backlog, which lowers the lanes' grants (F3).
+    fn verify_after_lookups(&self, mut batches: Vec<Batch>, is_urgent: bool) {
+        batches.retain(|batch| {
+            let Some(lookups) = self.api.get_context().ledger.find_pending_lookups(batch) else {
+                return true;
+            };
+            let (pool, batch) = (self.verification_pool.clone(), batch.clone());
+            lookups.add_callback(move || pool.verify_batches([batch], is_urgent));
+            false
+        });
+        self.verification_pool.verify_batches(batches, is_urgent);
     }
 }
 

@@ -17,7 +17,8 @@ use crate::fixture::{Cluster, VALIDATOR_COUNT};
 /// It spans two attempts at recovery.
 const OUTAGE_DURATION: Duration = Duration::from_millis(2500);
 const FAULT_TIMEOUT: Duration = Duration::from_secs(90);
-const COMMIT_THREADS: &[&str] = &["vote-log", "ledger", "ledger-append", "ledger-flush"];
+const COMMIT_THREADS: &[&str] =
+    &["vote-log", "ledger", "ledger-lookup", "ledger-append", "ledger-flush"];
 const MERGE_THREADS: &[&str] = &["ledger-merge"];
 const REPAIR_THREADS: &[&str] = &["ledger-check", "ledger-scrub"];
 

@@ -323,7 +323,7 @@ impl Handlers {
         Ok(response)
     }
 
-    /// With `is_cached`, the read needs no disk and runs on the calling thread.
+    /// With `is_cached`, the read runs on the calling thread, unless it would wait for the disk.
     pub(super) async fn read_certificate(
         &self,
         position: Position,
@@ -331,7 +331,10 @@ impl Handlers {
         is_cached: bool,
     ) -> Result<Option<CommitCertificate>, ReadError> {
         if is_cached {
-            return Ok(self.context.ledger.read_certificate(position, &head)?);
+            match self.context.ledger.try_read_certificate(position, &head) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Ok(result?),
+            }
         }
         let ledger = self.context.ledger.clone();
         let read = move || ledger.read_certificate(position, &head);

@@ -47,7 +47,7 @@ pub struct Cluster {
     is_stopped: Arc<AtomicBool>,
     servers: Vec<JoinHandle<()>>,
     consensus_thread: Option<thread::JoinHandle<()>>,
-    _directory: tempfile::TempDir,
+    pub directory: tempfile::TempDir,
 }
 
 pub struct FakeValidator {
@@ -88,6 +88,16 @@ impl Cluster {
         client_count: usize,
         config: NodeConfig,
     ) -> Self {
+        Self::start_with_ledger(validator_count, client_count, config, LedgerOptions::default())
+            .await
+    }
+
+    pub async fn start_with_ledger(
+        validator_count: usize,
+        client_count: usize,
+        config: NodeConfig,
+        options: LedgerOptions,
+    ) -> Self {
         let mut fixture = TestConsortium::new(validator_count, client_count);
         let auditor_key = SecretKey::from_seed([7; 32]);
         let public_key = auditor_key.get_public_key();
@@ -101,7 +111,7 @@ impl Cluster {
         }
         let directory = tempfile::tempdir().unwrap();
         let committee = fixture.committee.clone();
-        let ledger = Ledger::open(directory.path(), committee, LedgerOptions::default()).unwrap();
+        let ledger = Ledger::open(directory.path(), committee, options).unwrap();
         let indexes = fixture.committee.iter_validators();
         let validators: Vec<_> = indexes
             .map(|index| {
@@ -149,7 +159,7 @@ impl Cluster {
             servers: servers.collect(),
             ledger: ledger.get_reader(),
             consensus_thread: Some(thread::spawn(move || consensus.run(ledger))),
-            _directory: directory,
+            directory,
             fixture,
             auditor_key,
             validators,

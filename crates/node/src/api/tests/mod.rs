@@ -13,6 +13,7 @@ mod flow_control;
 mod governance;
 mod http;
 mod limits;
+mod lookups;
 mod lying_server;
 mod mixed_pipelines;
 mod ordering;

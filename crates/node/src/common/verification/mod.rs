@@ -8,7 +8,6 @@ mod job_queue;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -19,6 +18,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use self::job_queue::{Job, JobQueue, estimate_cost};
 use crate::common::core_handle::CoreHandle;
+use crate::common::reorder_buffer::ReorderBuffer;
 
 /// A round takes jobs up to this many signatures, and leaves the rest to the other workers.
 const ROUND_SIGNATURE_COUNT: usize = 1024;
@@ -34,8 +34,6 @@ const MAX_ADMISSION_BACKLOG: usize = 16_384;
 #[derive(Clone)]
 pub struct VerificationPool(Arc<Shared>);
 
-type Completion = Box<dyn FnOnce() + Send>;
-
 struct Shared {
     ledger_id: Digest,
     /// Locked for the whole of each round.
@@ -45,22 +43,15 @@ struct Shared {
     primary_signal: Condvar,
     overflow_signal: Condvar,
     admission_backlog: AtomicUsize,
-    reorder_buffer: Mutex<ReorderBuffer>,
+    /// Of the admission jobs.
+    reorder_buffer: ReorderBuffer,
 }
 
 struct State {
     jobs: JobQueue,
-    next_admission_sequence: u64,
     /// Whether the primary worker lets jobs accumulate, so that a job must not wake it.
     is_accumulating: bool,
     is_closed: bool,
-}
-
-/// Holds the results of admission jobs until those of all earlier jobs are delivered.
-#[derive(Default)]
-struct ReorderBuffer {
-    next_sequence: u64,
-    completions: BTreeMap<u64, Completion>,
 }
 
 impl VerificationPool {
@@ -68,8 +59,7 @@ impl VerificationPool {
     /// [`VerificationPool::run_primary_worker`].
     pub fn new(committee: Arc<Committee>, core: CoreHandle) -> Self {
         let jobs = JobQueue::new(committee.get_size());
-        let state =
-            State { jobs, next_admission_sequence: 0, is_accumulating: false, is_closed: false };
+        let state = State { jobs, is_accumulating: false, is_closed: false };
         Self(Arc::new(Shared {
             ledger_id: *committee.get_ledger_id(),
             committee: committee.into(),
@@ -78,7 +68,7 @@ impl VerificationPool {
             primary_signal: Condvar::new(),
             overflow_signal: Condvar::new(),
             admission_backlog: AtomicUsize::new(0),
-            reorder_buffer: Mutex::default(),
+            reorder_buffer: ReorderBuffer::default(),
         }))
     }
 
@@ -100,8 +90,7 @@ impl VerificationPool {
             return Err(requests);
         }
         self.0.admission_backlog.fetch_add(estimate_cost(&requests), Ordering::Relaxed);
-        let sequence = state.next_admission_sequence;
-        state.next_admission_sequence += 1;
+        let sequence = self.0.reorder_buffer.allocate_sequence();
         let job = Job::Admission { sequence, requests, callback: Box::new(callback) };
         self.0.push_jobs(&mut state, [job]);
         Ok(())
@@ -228,19 +217,8 @@ impl Shared {
                     |request: &Request| if is_valid { Ok(()) } else { request.verify(ledger_id) };
                 let results = requests.iter().map(verify).collect();
                 self.admission_backlog.fetch_sub(estimate_cost(&requests), Ordering::Relaxed);
-                let completion = Box::new(move || callback(requests, results));
-                self.reorder_buffer.lock().deliver_in_order(sequence, completion);
+                self.reorder_buffer.deliver_in_order(sequence, move || callback(requests, results));
             }
-        }
-    }
-}
-
-impl ReorderBuffer {
-    fn deliver_in_order(&mut self, sequence: u64, completion: Completion) {
-        self.completions.insert(sequence, completion);
-        while let Some(completion) = self.completions.remove(&self.next_sequence) {
-            self.next_sequence += 1;
-            completion();
         }
     }
 }
