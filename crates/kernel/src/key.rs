@@ -73,7 +73,7 @@ impl ValidatorKey {
         Request::sign(ledger_id, &self.0, content)
     }
 
-    /// Computes the VRF proof for `input` (B6).
+    /// Computes the VRF proof for `input`, which gives a seal its seed.
     pub fn prove_vrf(&self, ledger_id: &Digest, input: &VrfInput) -> VrfProof {
         self.0.prove_vrf(ledger_id, input)
     }

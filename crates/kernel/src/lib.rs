@@ -8,10 +8,12 @@
 //! | Accept vote | A built block on the last accepted block, or on a committed one as high | O2 |
 //! | Commit vote | The prepare certificate | O2 |
 //! | Abort history | The abort certificate, and certificates that cover all earlier votes | A3 |
-//! | Notarize vote | A built block on a notarized parent, with a nullification of each view between | B1 |
-//! | | or on this validator's notarize vote in the previous view | B9 |
+//! | Header vote | A proposal on a notarized parent, with a nullification of each view between | B1, C1 |
+//! | | or on this validator's header or notarize vote in the previous view | B9 |
 //! | | or, for a handover, on the init history of a quorum of abort histories | H1, H2 |
+//! | Attestation | A built block on such a parent, but never on a header vote | C2 |
 //! | | and, for a seal, a Match of every validator | B8, S3 |
+//! | Notarize vote | What both a header vote and an attestation need | B2 |
 //! | Skip statement | A nullification of each skipped view, for which a skip certificate can stand | B1 |
 //! | Finalize vote | The notarization, and no binding nullify vote | B2 |
 //! | Nullify vote | No finalize vote in that view or a later one | B3 |
@@ -45,6 +47,7 @@ mod init_history;
 mod key;
 mod marks;
 mod messages;
+mod notarization;
 mod optimistic;
 pub mod readiness;
 pub mod seal;
@@ -54,13 +57,14 @@ mod verified;
 mod views;
 mod voter;
 
-pub use bft::{JustifiedProposal, Parent};
+pub use bft::{JustifiedHeader, JustifiedProposal, Parent};
 pub use handover::{AbortedEpoch, InitHistory};
 pub use init_history::BlockReference;
 pub use key::{UnloggedStatement, ValidatorKey};
 pub use messages::{
     AbortHistory, BftProposal, LogIdentity, OptimisticProposal, SignedHistory, VoteMessage,
 };
+pub use notarization::{Attestation, Notarization, ViewCertificate, compute_majority};
 pub use optimistic::ACCEPT_WINDOW;
 pub use skips::{Skip, SkipCertificate};
 pub use terms::TermLength;

@@ -2,11 +2,12 @@
 
 use kiravale_types::{Digest, Epoch, Height, ReadBarrier, View, Vote, VoteKind};
 
-use crate::{VoteMessage, Voter};
+use crate::{Attestation, VoteMessage, Voter};
 
 impl Voter {
     /// Returns whether a vote of `kind` for `round` of `epoch` is consistent with all earlier votes.
     pub fn can_cast(&self, kind: VoteKind, epoch: Epoch, round: u64) -> bool {
+        let kind = kind.get_mark_kind();
         let is_consistent = match kind {
             // A3: no vote follows the abort history of its epoch.
             VoteKind::Accept | VoteKind::Commit => self.is_above_mark(VoteKind::Abort, (epoch, 0)),
@@ -16,7 +17,7 @@ impl Voter {
                     && !self.has_binding_nullify_vote(epoch, View(round))
             }
             VoteKind::Nullify => self.is_above_mark(VoteKind::Finalize, (epoch, round)),
-            VoteKind::Abort | VoteKind::Propose | VoteKind::Notarize => true,
+            VoteKind::Abort | VoteKind::Propose | VoteKind::Notarize | VoteKind::Header => true,
         };
         // D4: the lost log may have held a nullify vote in view 1, which binds for that term (B2).
         let is_consistent = is_consistent
@@ -39,6 +40,7 @@ impl Voter {
     /// Returns whether this validator cannot have cast a vote of `kind` in `slot` unless its log
     /// has lost records (D4).
     pub fn is_above_mark(&self, kind: VoteKind, slot: (Epoch, u64)) -> bool {
+        let kind = kind.get_mark_kind();
         // A lost log may have held pipelined votes up to the end of the term.
         let is_above_loss = |epoch, view: View| match kind {
             VoteKind::Propose | VoteKind::Notarize => {
@@ -57,7 +59,7 @@ impl Voter {
             })
     }
 
-    /// Returns the last vote of `kind` if it is of `epoch`.
+    /// Returns the last vote with the mark of `kind` if it is of `epoch`.
     pub fn get_last_vote(&self, kind: VoteKind, epoch: Epoch) -> Option<Vote> {
         self.get_own_or_adopted_vote(kind).filter(|vote| vote.epoch == epoch)
     }
@@ -75,7 +77,10 @@ impl Voter {
     pub fn restore_vote(&mut self, message: VoteMessage) {
         let vote = message.get_vote().body;
         if self.get_mark(vote.kind).is_none_or(|last| last.get_slot() < vote.get_slot()) {
-            self.last_votes.insert(vote.kind, message);
+            self.last_votes.insert(vote.kind.get_mark_kind(), message);
+            if vote.kind == VoteKind::Notarize {
+                self.last_attested = Some(Attestation::from_vote(&vote));
+            }
         }
     }
 
@@ -122,6 +127,6 @@ impl Voter {
     }
 
     fn get_mark(&self, kind: VoteKind) -> Option<Vote> {
-        self.last_votes.get(&kind).map(|message| message.get_vote().body)
+        self.last_votes.get(&kind.get_mark_kind()).map(|message| message.get_vote().body)
     }
 }

@@ -38,7 +38,7 @@ pub struct BftProposal {
     pub head: Digest,
     /// The new block.
     pub block: Option<Arc<Block>>,
-    /// The proposer's VRF proof, present if it considers the view open (B6).
+    /// Absent since protocol 6. Earlier vote logs have proposals whose digest covers one.
     pub vrf_proof: Option<VrfProof>,
     /// The propose vote, for [`BftProposal::compute_digest`].
     pub vote: Signed<Vote>,

@@ -105,7 +105,7 @@ impl Voter {
         certificate: Verified<VoteCertificate>,
     ) {
         if self.is_new_prepare(&certificate.body) {
-            log.append_certificate(&certificate);
+            log.append_certificate(&certificate.clone().into());
             self.prepare = Some(certificate);
         }
     }

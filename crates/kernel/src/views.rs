@@ -5,9 +5,7 @@ use std::ops::RangeBounds;
 
 use kiravale_types::{Epoch, View, Vote, VoteCertificate, VoteKind};
 
-use crate::{Skip, SkipCertificate, TermLength, Verified, VoteLog, Voter};
-
-type Certificate = Verified<VoteCertificate>;
+use crate::{Skip, SkipCertificate, TermLength, Verified, ViewCertificate, VoteLog, Voter};
 
 /// Every certificate is of one epoch, and is logged before any vote that it justifies (B2).
 #[derive(Debug, Clone)]
@@ -17,9 +15,9 @@ pub struct CertifiedViews {
     /// The highest finalized view, or 0.
     finalized_view: View,
     /// The finalization stands in for the notarization of `finalized_view`. Nothing older is kept.
-    notarizations: BTreeMap<View, Certificate>,
+    notarizations: BTreeMap<View, ViewCertificate>,
     /// Each covers its view and the rest of that term (B3).
-    nullifications: BTreeMap<View, Certificate>,
+    nullifications: BTreeMap<View, ViewCertificate>,
     /// The latest one. It stands in for the nullifications of its views.
     skip_certificate: Option<Verified<SkipCertificate>>,
 }
@@ -49,20 +47,25 @@ impl CertifiedViews {
     }
 
     /// Logs and keeps `certificate` if [`CertifiedViews::is_new`] holds.
-    pub fn insert_certificate(&mut self, log: &mut impl VoteLog, certificate: Certificate) {
-        if self.is_new(&certificate.body) {
+    pub fn insert_certificate(&mut self, log: &mut impl VoteLog, certificate: ViewCertificate) {
+        let vote = certificate.get_vote();
+        if self.is_new(&vote) {
             log.append_certificate(&certificate);
-            let certificates = match certificate.body.kind {
+            let certificates = match vote.kind {
                 VoteKind::Notarize => &mut self.notarizations,
                 _ => &mut self.nullifications,
             };
-            certificates.insert(View(certificate.body.round), certificate);
+            certificates.insert(View(vote.round), certificate);
         }
     }
 
     /// Returns whether `certificate` is a new highest finalization. If so, the older certificates
     /// are dropped, and the nullify votes of `voter` up to its view no longer bind (B2).
-    pub fn insert_finalization(&mut self, voter: &mut Voter, certificate: &Certificate) -> bool {
+    pub fn insert_finalization(
+        &mut self,
+        voter: &mut Voter,
+        certificate: &Verified<VoteCertificate>,
+    ) -> bool {
         let Vote { kind, epoch, round, .. } = certificate.body;
         let view = View(round);
         if (kind, epoch) != (VoteKind::Finalize, self.epoch) || view <= self.finalized_view {
@@ -70,7 +73,7 @@ impl CertifiedViews {
         }
         self.finalized_view = view;
         self.notarizations = self.notarizations.split_off(&view);
-        self.notarizations.insert(view, certificate.clone());
+        self.notarizations.insert(view, certificate.clone().into());
         self.nullifications = self.nullifications.split_off(&view);
         self.skip_certificate.take_if(|certificate| certificate.skip.view <= view);
         voter.finalized_slot = voter.finalized_slot.max((epoch, round));
@@ -121,12 +124,12 @@ impl CertifiedViews {
     }
 
     /// Returns the notarization of `view`, or its finalization.
-    pub fn get_notarization(&self, view: View) -> Option<&Certificate> {
+    pub fn get_notarization(&self, view: View) -> Option<&ViewCertificate> {
         self.notarizations.get(&view)
     }
 
     /// Returns the lowest nullification that covers `view`.
-    pub fn get_nullification(&self, view: View) -> Option<&Certificate> {
+    pub fn get_nullification(&self, view: View) -> Option<&ViewCertificate> {
         let mut covering = self.nullifications.range(self.terms.get_first_view(view)..=view);
         covering.next().map(|(_, certificate)| certificate)
     }
@@ -135,12 +138,12 @@ impl CertifiedViews {
     pub fn iter_notarizations(
         &self,
         views: impl RangeBounds<View>,
-    ) -> impl DoubleEndedIterator<Item = &Certificate> {
+    ) -> impl DoubleEndedIterator<Item = &ViewCertificate> {
         self.notarizations.range(views).map(|(_, certificate)| certificate)
     }
 
     /// Iterates in increasing order over the nullifications.
-    pub fn iter_nullifications(&self) -> impl DoubleEndedIterator<Item = &Certificate> {
+    pub fn iter_nullifications(&self) -> impl DoubleEndedIterator<Item = &ViewCertificate> {
         self.nullifications.values()
     }
 

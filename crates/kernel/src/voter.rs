@@ -8,7 +8,7 @@ use kiravale_types::{
     ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
 };
 
-use crate::{TermLength, ValidatorKey, Verified, VoteMessage};
+use crate::{Attestation, TermLength, ValidatorKey, Verified, ViewCertificate, VoteMessage};
 
 /// Identifies one sync of the vote log. A later ticket stands for the earlier ones.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,10 +18,13 @@ pub struct SyncTicket(pub u64);
 /// certificates logged before it are durable too.
 pub trait VoteLog {
     /// Appends a certificate that justifies later votes.
-    fn append_certificate(&mut self, certificate: &Verified<VoteCertificate>);
+    fn append_certificate(&mut self, certificate: &ViewCertificate);
 
     /// Appends a vote, and requests a sync that covers it.
     fn append_vote(&mut self, message: &VoteMessage) -> SyncTicket;
+
+    /// Requests a sync that covers all records so far.
+    fn request_sync(&mut self) -> SyncTicket;
 
     /// Returns whether the sync of `ticket` is complete.
     fn is_synced(&self, ticket: SyncTicket) -> bool;
@@ -40,7 +43,7 @@ pub struct Voter {
     pub(crate) committed: Arc<ChainState>,
     /// Whether an abort certificate has ended the epoch of `committed`.
     pub(crate) is_aborted: bool,
-    /// The last vote of each kind: the high-water marks of D4. Never pruned.
+    /// The last vote of each [`VoteKind::get_mark_kind`]: the high-water marks of D4. Never pruned.
     pub(crate) last_votes: BTreeMap<VoteKind, VoteMessage>,
     /// The chain that ends at the last accepted block, above the committed height.
     pub(crate) accepted: VecDeque<Header>,
@@ -54,8 +57,12 @@ pub struct Voter {
     pub(crate) rejoin_block: Option<(Epoch, Height)>,
     /// D6: the highest slot in the donors' logs, and their highest accept vote.
     pub(crate) reconstruction: Option<((Epoch, u64), Option<Vote>)>,
+    /// C2: the last head that got this validator's notarize vote or attestation.
+    pub(crate) last_attested: Option<Attestation>,
     /// The votes that have not been released, in log order.
     unsynced: VecDeque<(SyncTicket, VoteMessage)>,
+    /// The attestations whose blocks may not be durable yet.
+    pub(crate) unsynced_attestations: VecDeque<(SyncTicket, Signed<Attestation>)>,
 }
 
 impl Voter {
@@ -81,7 +88,9 @@ impl Voter {
             rejoin_slot: None,
             rejoin_block: None,
             reconstruction: None,
+            last_attested: None,
             unsynced: VecDeque::new(),
+            unsynced_attestations: VecDeque::new(),
         }
     }
 
@@ -93,6 +102,7 @@ impl Voter {
     /// Disabling drops the unreleased votes, because a lost log may conflict with them.
     pub fn set_enabled(&mut self, is_enabled: bool) {
         self.unsynced.clear();
+        self.unsynced_attestations.clear();
         self.is_enabled = is_enabled;
     }
 
@@ -143,6 +153,12 @@ impl Voter {
         Some(message)
     }
 
+    /// C2: returns the next attestation whose blocks have become durable, for the caller to send.
+    pub fn release_attestation(&mut self, log: &impl VoteLog) -> Option<Signed<Attestation>> {
+        let is_synced = |(ticket, _): &mut (SyncTicket, _)| log.is_synced(*ticket);
+        Some(self.unsynced_attestations.pop_front_if(is_synced)?.1)
+    }
+
     /// Iterates in log order over the votes that have not been released.
     pub fn iter_unreleased(&self) -> impl Iterator<Item = (SyncTicket, VoteKind)> {
         self.unsynced.iter().map(|(ticket, message)| (*ticket, message.get_vote().body.kind))
@@ -180,12 +196,14 @@ impl Voter {
             rejoin_slot,
             rejoin_block,
             reconstruction,
+            last_attested,
             unsynced,
+            unsynced_attestations,
         } = self;
-        // Later votes extend accept and notarize votes, and depend only on the slots of the others.
+        // Later votes extend accept, notarize and header votes, and depend only on the slots of the others.
         let votes = self.iter_retained_votes().map(|message| message.get_vote().body);
         let votes = Vec::from_iter(votes.map(|vote| match vote.kind {
-            VoteKind::Accept | VoteKind::Notarize => vote,
+            VoteKind::Accept | VoteKind::Notarize | VoteKind::Header => vote,
             _ => Vote { digest: Digest::ZERO, ..vote },
         }));
         let marks =
@@ -193,7 +211,8 @@ impl Voter {
         let prepare = self.get_prepare(committed.epoch).map(|prepare| prepare.body);
         let seal = committee.get_opening_seal().map(|seal| seal.head.header);
         let chain = (seal, committed.head, is_aborted, accepted, prepare);
-        Digest::hash_value("kiravale/voter-state/v1", &(is_enabled, marks, chain))
+        let attestations = (last_attested, unsynced_attestations.len());
+        Digest::hash_value("kiravale/voter-state/v1", &(is_enabled, marks, chain, attestations))
     }
 
     /// Returns the current epoch and its mode, or `None` once the validator set is retired (G4).
@@ -216,7 +235,7 @@ impl Voter {
         let ledger_id = self.committee.get_ledger_id();
         let message = build_message(self.key.sign_checked(vote, ledger_id, self.own_index));
         self.unsynced.push_back((log.append_vote(&message), message.clone()));
-        self.last_votes.insert(vote.kind, message);
+        self.last_votes.insert(vote.kind.get_mark_kind(), message);
         true
     }
 }

@@ -23,6 +23,10 @@ use crate::{
 const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(600);
 /// Bounds the time that a [`Backoff`] needs to decay.
 const MAX_BACKOFF_LEVEL: u8 = 7;
+/// C8: a failed leader is skipped for at least this long, doubled once per recent failure.
+const BASE_SKIP_DURATION: Duration = Duration::from_secs(15);
+/// The limit of that doubling.
+const MAX_SKIP_DURATION: Duration = Duration::from_secs(1800);
 const GOVERNANCE_ABORT: AbortCause = AbortCause::Complaints(ComplaintCause::Governance);
 
 /// The state after one block.
@@ -45,7 +49,7 @@ pub struct ChainState {
     pub epoch_start_head: Digest,
     /// The timestamp of that block.
     pub epoch_started_at: Timestamp,
-    /// The VRF seed (B6).
+    /// The seed of the leaders' order (C8).
     pub seed: Digest,
     /// The cause of the last abort.
     pub last_abort: Option<AbortCause>,
@@ -92,22 +96,25 @@ pub enum Mode {
 }
 
 /// What the ledger records about one validator.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub struct ValidatorRecord {
     /// Its last Rejoin entry (D4).
     pub rejoin: Option<RejoinRecord>,
     /// Raised by each abort that it causes. It scales its observation window (S4).
     pub abort_backoff: Backoff,
     /// Raised by each view that it fails to lead, when it causes an abort, and when a
-    /// handover lacks its abort history (B5).
+    /// handover lacks its abort history (C8).
     pub leader_backoff: Backoff,
     /// The convictions of its key (T2).
     pub conduct: ConductRecord,
     /// Whether it was suspended at the last seal into optimistic mode. That epoch ignores it (S6).
     pub is_exempt: bool,
-    /// Whether that seal's round trips put it far from a quorum, so that it leads no term (B5). At
+    /// Whether that seal's round trips put it far from a quorum, so that it leads no term (C8). At
     /// least f + 1 validators are not.
     pub is_distant: bool,
+    /// C8: whether it has failed as a leader or was absent from a handover, and has shown no activity since
+    /// the end of its `leader_backoff`. Only blocks of protocol 6 set it.
+    pub is_skipped: bool,
 }
 
 /// A committed Rejoin entry.
@@ -204,9 +211,10 @@ impl ChainState {
         }
         for &tip in &block.inputs.tips {
             state.cut.set_tip(tip)?;
+            state.validators.get_mut(tip.owner.as_usize())?.record_activity(header.timestamp);
         }
         if let Some(leader) = block.inputs.failed_leader {
-            state.validators.get_mut(leader.as_usize())?.leader_backoff.raise(header.timestamp);
+            state.fail_leader(leader, header.timestamp)?;
         }
         for (position, entry) in (self.header.entry_count..).map(Position).zip(entries) {
             match entry.get_kind() {
@@ -344,10 +352,7 @@ impl ChainState {
         let cause = handover.abort.get_cause();
         self.last_abort = Some(cause);
         if let AbortCause::Complaints(ComplaintCause::PlannedStop(validator)) = cause {
-            self.validators
-                .get_mut(validator.as_usize())?
-                .leader_backoff
-                .raise(self.header.timestamp);
+            self.fail_leader(validator, self.header.timestamp)?;
         }
         if self.is_epoch_planned() {
             // No validator is at fault, so no observation window grows.
@@ -364,15 +369,17 @@ impl ChainState {
         };
         let record = self.validators.get_mut(culprit.as_usize())?;
         record.abort_backoff.raise(self.header.timestamp);
-        record.leader_backoff.raise(self.header.timestamp);
-        // Validators that crashed with the culprit would otherwise each cost a view (B5). Their skip
+        self.fail_leader(culprit, self.header.timestamp)?;
+        // Validators that crashed with the culprit would otherwise each cost a term (C8). Their skip
         // ends just before the culprit's, so that a proven failure takes precedence.
         let suspected_at = Timestamp(self.header.timestamp.0.saturating_sub(1));
+        let has_skips = self.has_skips();
         for (validator, record) in (0..).map(ValidatorIndex).zip(&mut self.validators) {
             let is_absent = handover.histories.iter().all(|&(signer, _)| signer != validator);
             if is_absent && record.leader_backoff.get_level(suspected_at) == 0 {
                 record.leader_backoff.raise(suspected_at);
             }
+            record.is_skipped |= is_absent && has_skips;
         }
         self.abort_backoff.raise(self.header.timestamp);
         self.start_epoch(Mode::Bft);
@@ -382,7 +389,9 @@ impl ChainState {
     fn apply_seal(&mut self, seal: &Seal) -> Option<()> {
         self.validators.get(seal.sequencer.as_usize())?;
         for statement in &seal.matches {
-            self.validators.get_mut(statement.signer.as_usize())?.conduct.clear_flag(&self.header);
+            let record = self.validators.get_mut(statement.signer.as_usize())?;
+            record.conduct.clear_flag(&self.header);
+            record.record_activity(self.header.timestamp);
         }
         let suspended = self.registry.get_suspended();
         let distant = seal.find_distant_validators(self.validators.len());
@@ -445,6 +454,20 @@ impl ChainState {
         Some(())
     }
 
+    fn fail_leader(&mut self, leader: ValidatorIndex, now: Timestamp) -> Option<()> {
+        let has_skips = self.has_skips();
+        let record = self.validators.get_mut(leader.as_usize())?;
+        record.leader_backoff.raise(now);
+        record.is_skipped = has_skips;
+        Some(())
+    }
+
+    /// A replay of an earlier protocol's block must reach the state in that release's checkpoint.
+    fn has_skips(&self) -> bool {
+        RuleVersion::from_protocol(self.registry.get_protocol_state().active)
+            >= RuleVersion::Current
+    }
+
     fn clear_distant_marks(&mut self) {
         self.validators.iter_mut().for_each(|record| record.is_distant = false);
     }
@@ -455,6 +478,64 @@ impl ChainState {
         self.epoch_start_height = self.header.height;
         self.epoch_start_head = self.head;
         self.epoch_started_at = self.header.timestamp;
+    }
+}
+
+impl ValidatorRecord {
+    /// C8: a batch or a Match shows that the validator runs. One that stays down is never tried again.
+    fn record_activity(&mut self, now: Timestamp) {
+        let duration =
+            self.leader_backoff.scale_duration(BASE_SKIP_DURATION, MAX_SKIP_DURATION, now);
+        self.is_skipped &= now < self.leader_backoff.raised_at.saturating_add(duration);
+    }
+}
+
+/// The last byte has `is_distant` in bit 0 and `is_skipped` in bit 1, so earlier checkpoints decode.
+impl BorshSerialize for ValidatorRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            rejoin,
+            abort_backoff,
+            leader_backoff,
+            conduct,
+            is_exempt,
+            is_distant,
+            is_skipped,
+        } = self;
+        let marks = u8::from(*is_distant) | u8::from(*is_skipped) << 1;
+        BorshSerialize::serialize(
+            &(rejoin, abort_backoff, leader_backoff, conduct, is_exempt, marks),
+            writer,
+        )
+    }
+}
+
+impl BorshDeserialize for ValidatorRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (rejoin, abort_backoff, leader_backoff, conduct, is_exempt, marks): (
+            _,
+            _,
+            _,
+            _,
+            _,
+            u8,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
+        if marks > 3 {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "unknown marks of a validator record",
+            ));
+        }
+        let (is_distant, is_skipped) = (marks & 1 != 0, marks & 2 != 0);
+        Ok(Self {
+            rejoin,
+            abort_backoff,
+            leader_backoff,
+            conduct,
+            is_exempt,
+            is_distant,
+            is_skipped,
+        })
     }
 }
 

@@ -30,12 +30,14 @@ pub enum VoteKind {
     Abort,
     /// B1: `digest` is that of the signer's proposal for view `round`.
     Propose,
-    /// B2: the signer supports the head `digest` in view `round`.
+    /// B2: the signer supports the head `digest` in view `round`, and attests it (C2).
     Notarize,
     /// B2: the head `digest` is notarized in view `round`, which the signer never nullifies.
     Finalize,
     /// B3: the signer never finalizes view `round`. `digest` is zero.
     Nullify,
+    /// C1: like `Notarize`, but the signer may lack the head's data, and has not built it.
+    Header,
 }
 
 /// The statement of a vote.
@@ -90,12 +92,27 @@ impl VoteKind {
         }
     }
 
+    /// Iterates over the kinds with which a vote of this kind can conflict in one round.
+    pub fn iter_conflicting_kinds(self) -> impl Iterator<Item = Self> {
+        let other = match self {
+            Self::Notarize => Some(Self::Header),
+            Self::Header => Some(Self::Notarize),
+            _ => self.get_excluded_kind(),
+        };
+        other.into_iter().chain([self])
+    }
+
+    /// C1: returns the kind whose high-water mark a vote of this kind raises.
+    pub fn get_mark_kind(self) -> Self {
+        if self == Self::Header { Self::Notarize } else { self }
+    }
+
     /// Returns how many votes of this kind commit a block (O3, B4), or `None` if no count does.
     pub fn get_commit_threshold(self, committee: &Committee) -> Option<usize> {
         match self {
             Self::Accept => Some(committee.get_size()),
             Self::Commit | Self::Finalize => Some(committee.get_quorum()),
-            Self::Abort | Self::Propose | Self::Notarize | Self::Nullify => None,
+            Self::Abort | Self::Propose | Self::Notarize | Self::Nullify | Self::Header => None,
         }
     }
 }

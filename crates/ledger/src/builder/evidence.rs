@@ -58,6 +58,8 @@ impl<'a> EvidenceFilter<'a> {
             || (self.committee.find_validator(&evidence.accused).is_some()
                 && !evidence.names_member()
                 && !has_two_owners);
+        let is_supported =
+            is_supported && (self.rules >= RuleVersion::Current || !evidence.has_header_vote());
         (is_new && is_supported && !self.flagged.contains(&evidence.accused)).then_some(evidence)
     }
 }

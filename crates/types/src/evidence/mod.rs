@@ -240,6 +240,12 @@ impl Evidence {
         }
     }
 
+    /// Returns whether it holds a header vote, which no release before 0.6.0 decodes.
+    pub fn has_header_vote(&self) -> bool {
+        matches!(&self.offense, Offense::ConflictingVotes(votes)
+            if votes.iter().any(|vote| vote.body.kind == crate::VoteKind::Header))
+    }
+
     /// Returns the kind of the offense.
     pub fn get_kind(&self) -> OffenseKind {
         match self.offense {

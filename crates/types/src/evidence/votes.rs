@@ -8,7 +8,8 @@ use crate::{Signed, Vote};
 pub fn are_votes_conflicting(first: &Vote, second: &Vote) -> bool {
     first.get_slot() == second.get_slot()
         && (first.kind.get_excluded_kind() == Some(second.kind)
-            || (first.kind == second.kind && first.digest != second.digest))
+            || (first.kind.get_mark_kind() == second.kind.get_mark_kind()
+                && first.digest != second.digest))
 }
 
 pub(super) fn verify_conflict(
