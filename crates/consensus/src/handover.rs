@@ -68,23 +68,40 @@ impl HandoverState {
             .then(|| Handover { abort: (**self.aborted.get_certificate()).clone(), histories })
     }
 
-    /// H1: returns the init history of `handover` and the state at its end, which the handover block
+    /// H1: returns the state at the end of the init history of `handover`, which the handover block
     /// must extend. `holders` have the histories.
     pub fn resolve_init_state(
         &mut self,
         context: &mut Context,
         handover: &Handover,
         holders: ValidatorSet,
-    ) -> Readiness<(Arc<InitHistory>, Arc<ChainState>)> {
-        let keys = &handover.histories;
-        let mut evaluated = self.init_histories.get(keys).into_iter().flatten();
-        let init_history = match evaluated.find(|known| known.get_handover() == handover) {
-            Some(known) => known.clone(),
-            None => self.evaluate_handover(context, handover, holders)?,
-        };
-        let Context { env, lanes, chain, .. } = context;
-        let (head, holders) = (init_history.get_head().1, add_signers(holders, handover));
-        Ok((init_history, chain.tree.resolve_block(env, lanes, head, holders, true)?))
+    ) -> Readiness<Arc<ChainState>> {
+        let init_history = self.resolve_init_history(context, handover, holders)?;
+        Self::resolve_init_head(context, &init_history, holders)
+    }
+
+    /// Returns only the init history, which needs no block.
+    pub fn resolve_init_history(
+        &mut self,
+        context: &mut Context,
+        handover: &Handover,
+        holders: ValidatorSet,
+    ) -> Readiness<Arc<InitHistory>> {
+        let mut evaluated = self.init_histories.get(&handover.histories).into_iter().flatten();
+        match evaluated.find(|known| known.get_handover() == handover) {
+            Some(known) => Ok(known.clone()),
+            None => self.evaluate_handover(context, handover, holders),
+        }
+    }
+
+    /// Returns the state at the end of `init_history`.
+    pub fn resolve_init_head(
+        Context { env, lanes, chain, .. }: &mut Context,
+        init_history: &InitHistory,
+        holders: ValidatorSet,
+    ) -> Readiness<Arc<ChainState>> {
+        let holders = add_signers(holders, init_history.get_handover());
+        chain.tree.resolve_block(env, lanes, init_history.get_head().1, holders, true)
     }
 
     pub fn count_items(&self) -> usize {

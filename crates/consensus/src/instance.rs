@@ -1,7 +1,5 @@
 //! The interface between the validator and the protocol of its current epoch.
 
-use std::time::Duration;
-
 use kiravale_kernel::{AbortedEpoch, Voter};
 use kiravale_types::{Epoch, Mode, ValidatorIndex, ValidatorSet, View};
 
@@ -54,8 +52,18 @@ pub(crate) trait Instance: Send {
         self.is_work_pending()
     }
 
-    /// Returns the name of the votes that the next step needs, and who has cast one.
-    fn get_next_voters(&self, context: &Context) -> (&'static str, ValidatorSet);
+    /// Returns the votes that the next step needs.
+    fn get_next_voters(&self, context: &Context) -> AwaitedVotes;
+
+    /// Returns how many validators must hold a block's batches before it commits.
+    fn count_required_holders(&self, context: &Context) -> usize {
+        context.env.get_committee().get_quorum()
+    }
+
+    /// C2: returns this validator's last attestation, if its peers may still need it.
+    fn get_last_attestation(&self) -> Option<Message> {
+        None
+    }
 
     /// Returns the certificates and proposals that justify this validator's votes. They are resent
     /// to peers that may lack them (D1), and copied to each new vote log file.
@@ -67,11 +75,18 @@ pub(crate) struct InstanceSummary {
     pub epoch: Epoch,
     pub mode: Mode,
     pub view: View,
-    /// B6: whether `view` is open.
-    pub is_view_open: bool,
-    pub leader: Option<ValidatorIndex>,
+    /// Whether an abort or a nullification has followed the last commit.
+    pub has_failed: bool,
+    pub leader: ValidatorIndex,
     /// L3: the validators that may soon propose, and so need to know who holds each batch.
     pub proposers: ValidatorSet,
+}
+
+pub(crate) struct AwaitedVotes {
+    pub name: &'static str,
+    /// The validators that have cast one.
+    pub signers: ValidatorSet,
+    pub threshold: usize,
 }
 
 /// What an aborted optimistic epoch passes to the next epoch.
@@ -79,8 +94,4 @@ pub(crate) struct Abort {
     pub epoch: AbortedEpoch,
     /// The commit votes so far. Those that are on their way still complete certificates.
     pub commit_votes: Tally,
-    /// H4: the sequencer, if the abort is not about it or its work.
-    pub handover_leader: Option<ValidatorIndex>,
-    /// H4: when the epoch's progress timeout ends. The sequencer gains no time by the abort.
-    pub progress_deadline: Duration,
 }

@@ -41,8 +41,8 @@ pub use interface::{
 };
 use kiravale_kernel::readiness;
 pub use kiravale_kernel::{
-    AbortHistory, BftProposal, BlockReference, LogIdentity, OptimisticProposal, SignedHistory,
-    Skip, SkipCertificate, SyncTicket, TermLength, ValidatorKey,
+    AbortHistory, Attestation, BftProposal, BlockReference, LogIdentity, Notarization,
+    OptimisticProposal, SignedHistory, Skip, SkipCertificate, SyncTicket, TermLength, ValidatorKey,
 };
 pub use kiravale_types::status::{PeerStatus, Phase, RefusalReason, Status};
 pub use link::LinkEvent;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kiravale_kernel::{
-    BftProposal, LogIdentity, OptimisticProposal, SignedHistory, Skip, SkipCertificate,
+    Attestation, BftProposal, LogIdentity, Notarization, OptimisticProposal, SignedHistory, Skip,
+    SkipCertificate,
 };
 use kiravale_types::evidence::{Evidence, Statement};
 use kiravale_types::{
     AbortCertificate, BatchId, BatchSummary, Block, CertifiedHead, Committee, Complaint, Digest,
     Epoch, Height, Incarnation, LedgerMatch, PositionRange, Request, Signed, Timestamp,
-    ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate,
+    ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
 };
 
 use crate::dissemination::peers::SyncStage;
@@ -86,6 +87,10 @@ pub enum Message {
     ConflictingVote(Signed<Vote>),
     /// T2: a batch that the receiver has announced, and another one with its sequence number.
     ConflictingBatch(BatchId, Box<Statement<BatchSummary>>),
+    /// C2: the sender's own.
+    Attestation(Signed<Attestation>),
+    /// C3: a notarization with header votes. Any other is a `Certificate`.
+    Notarization(Arc<Notarization>),
 }
 
 /// T2: one vote of several validators, without their signatures.
@@ -155,8 +160,8 @@ pub struct Heartbeat {
     pub needs_all_votes: bool,
     /// F8: whether its next heartbeat to the receiver may wait for its next report of round trips.
     pub is_link_quiet: bool,
-    /// A4: the validator that leads instead of the sender, which is about to stop or is behind.
-    pub successor: Option<ValidatorIndex>,
+    /// A4: whether it is about to stop, and proposes no more.
+    pub is_stopping: bool,
     /// Its rates.
     pub flow: FlowReport,
     /// The round trip within which it reaches f others. It ranks the sender as a verifier (L4).
@@ -193,7 +198,6 @@ impl Heartbeat {
     }
 
     pub(crate) fn reindex(&mut self, indexes: &IndexMap) {
-        self.successor = self.successor.and_then(|successor| indexes.map_index(successor));
         self.flow.refused_lanes = indexes.map_set(self.flow.refused_lanes);
         self.flow.fetched_lanes = indexes.map_set(self.flow.fetched_lanes);
     }
@@ -246,7 +250,7 @@ pub enum FetchItem {
     Chain(BatchId, u8),
     /// The block with this header hash.
     Block(Digest),
-    /// The proposal that an accept or notarize vote supports.
+    /// The proposal that an accept or notarize vote supports. A header vote is named as the latter.
     Proposal(Vote),
     /// The abort history with this signer and digest.
     AbortHistory(ValidatorIndex, Digest),
@@ -276,11 +280,32 @@ impl Message {
         }
     }
 
+    /// Returns the certified statement if the message is a certificate of votes. That of every
+    /// notarization has the kind `Notarize`.
+    pub fn get_certified_vote(&self) -> Option<Vote> {
+        match self {
+            Self::Certificate(certificate) => Some(certificate.body),
+            Self::Notarization(it) => Some(it.attestations.body.to_vote(VoteKind::Notarize)),
+            _ => None,
+        }
+    }
+
+    /// Returns the vote of `signer` that the message is, carries or certifies.
+    pub fn find_signed_vote(&self, signer: ValidatorIndex) -> Option<Signed<Vote>> {
+        match self {
+            Self::Certificate(certificate) => certificate.get_signed(signer),
+            Self::Notarization(it) => it.list_votes().iter().find_map(|it| it.get_signed(signer)),
+            _ => self.get_vote().copied().filter(|vote| vote.signer == signer),
+        }
+    }
+
     /// Returns the epoch whose instance handles the message, or `None` if no instance does.
     pub fn get_epoch(&self) -> Option<Epoch> {
         match self {
             Self::AbortHistory(history) => Some(history.vote.body.epoch.next()),
             Self::Certificate(certificate) => Some(certificate.body.epoch),
+            Self::Attestation(attestation) => Some(attestation.body.epoch),
+            Self::Notarization(notarization) => Some(notarization.attestations.body.epoch),
             Self::Complaint(complaint) => Some(complaint.body.epoch),
             Self::Abort(abort) => Some(abort.get_epoch()),
             Self::Skip(statement) => Some(statement.body.epoch),

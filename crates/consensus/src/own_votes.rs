@@ -1,6 +1,6 @@
 //! Connects the kernel's [`Voter`] to the vote log and to the network (D1).
 
-use kiravale_kernel::{Verified, VoteLog, VoteMessage, Voter};
+use kiravale_kernel::{Verified, ViewCertificate, VoteLog, VoteMessage, Voter};
 use kiravale_types::VoteCertificate;
 
 use crate::dissemination::Environment;
@@ -8,13 +8,17 @@ use crate::instance::{Context, Instance};
 use crate::{Message, Recipient, Record, StateRecord, SyncTicket};
 
 impl VoteLog for Environment {
-    fn append_certificate(&mut self, certificate: &Verified<VoteCertificate>) {
+    fn append_certificate(&mut self, certificate: &ViewCertificate) {
         self.log(Message::from(certificate));
     }
 
     fn append_vote(&mut self, message: &VoteMessage) -> SyncTicket {
         self.log(Message::from(message));
         self.request_sync()
+    }
+
+    fn request_sync(&mut self) -> SyncTicket {
+        Environment::request_sync(self)
     }
 
     fn is_synced(&self, ticket: SyncTicket) -> bool {
@@ -74,5 +78,14 @@ impl From<&VoteMessage> for Message {
 impl From<&Verified<VoteCertificate>> for Message {
     fn from(certificate: &Verified<VoteCertificate>) -> Self {
         Self::Certificate(certificate.to_shared())
+    }
+}
+
+impl From<&ViewCertificate> for Message {
+    fn from(certificate: &ViewCertificate) -> Self {
+        match certificate {
+            ViewCertificate::Uniform(votes) => votes.into(),
+            ViewCertificate::Mixed(notarization) => Self::Notarization(notarization.to_shared()),
+        }
     }
 }

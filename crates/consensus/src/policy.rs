@@ -111,6 +111,8 @@ pub const RECEIVE_BURST: Duration = ms(750);
 pub const QUEUE_DURATION: Duration = ms(100);
 /// The most uncommitted batches.
 pub const WINDOW_BATCH_COUNT: usize = 512;
+/// C9: a lane stops when its oldest uncommitted batch is this many deadlines old.
+pub const MAX_UNCOMMITTED_DEADLINES: f64 = 1.5;
 /// A batch is full when a copy for each peer would occupy the uplink for this long.
 pub const BATCH_SEND_DURATION: Duration = ms(20);
 /// No smaller batch is full.
@@ -174,8 +176,6 @@ pub const UNAVAILABLE_BYTES: usize = 4 << 20;
 pub const PROCESSING_MARGIN: Duration = ms(100);
 /// How long leaders order only available batches, after a missed deadline.
 pub const AVAILABLE_ONLY_DURATION: Duration = ms(5000);
-/// B6: after this many deadlines, an open view orders a batch that exceeds its limit per lane.
-pub const OMITTED_BATCH_DEADLINE_COUNT: u32 = 4;
 /// The live path closes no gap of more blocks, even if a quorum needs the validator (D5).
 pub const SUBSCRIBED_BLOCK_COUNT: u64 = 128;
 /// How long a batch that nothing uses is safe from eviction out of a full lane.
@@ -264,19 +264,21 @@ pub const SLOW_DISK_TIMEOUT: Duration = ms(3000);
 /// See [`SLOW_DISK_TIMEOUT`]. An idle sequencer keeps reporting its last sync.
 pub const SLOW_DISK_BLOCK_COUNT: u64 = 4;
 
-// Views (B5 to B7, H4).
+// Views (B7, C1, C9, C10).
 
-/// The part of the step timeout that does not depend on round trips: verification and fsync.
-pub const STEP_MARGIN: Duration = ms(520);
-/// The same for the collection of proposals or votes.
-pub const EXCHANGE_MARGIN: Duration = ms(90);
-/// The most that doubling adds to a timeout. The view that is under way when the network recovers
-/// can last a data timeout and a step timeout, and the next must commit within 5 s.
-pub const MAX_EXCHANGE_GROWTH: Duration = ms(200);
-/// The same for a step.
-pub const MAX_STEP_GROWTH: Duration = ms(600);
+/// C1: how long a validator waits for its build before it votes for the header alone.
+pub const HEADER_VOTE_DELAY: Duration = ms(20);
+/// C1: how many blocks a header vote may be above the stored head.
+pub const MAX_HEADER_VOTE_LEAD: u64 = 128;
+/// C9: a block holds at most what its leader estimates that it can process in this time.
+pub const MAX_BLOCK_DURATION: Duration = ms(250);
+/// What the deadline leaves to one voter's slow disk, builder and link together.
+pub const VOTER_MARGIN: Duration = ms(260);
+/// The most that doubling adds to the deadline. The term that is under way when the network recovers
+/// can last that long, and the next must commit within 5 s.
+pub const MAX_DEADLINE_GROWTH: Duration = ms(600);
 /// The same after premature timeouts, which show that a quorum needs the time.
-pub const MAX_PREMATURE_STEP_GROWTH: Duration = ms(2600);
+pub const MAX_PREMATURE_GROWTH: Duration = ms(2600);
 /// While nothing finalizes, a skip certificate replaces the older certificates once per this many
 /// terms (B1). That many stay.
 pub const SKIP_TERM_COUNT: u64 = 16;
@@ -286,13 +288,6 @@ pub const MAX_FAILING_TERM_COUNT: u64 = 32;
 pub const FAILING_VIEW_DELAY: Duration = ms(250);
 /// How long one premature timeout keeps the timeouts doubled.
 pub const PREMATURE_TIMEOUT_MEMORY: Duration = ms(20_000);
-/// H4: limits the sequencer's view, because round trips from before a network fault ended can make
-/// the progress timeout 4 s.
-pub const MAX_HANDOVER_DURATION: Duration = ms(1500);
-/// A failed leader is skipped for this long, doubled once per recent failure.
-pub const BASE_SKIP_DURATION: Duration = ms(15_000);
-/// The longest time for which a leader is skipped.
-pub const MAX_SKIP_DURATION: Duration = ms(1_800_000);
 
 // Switching back (S1 to S4).
 

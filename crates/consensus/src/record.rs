@@ -204,6 +204,10 @@ impl Record {
                 certificate.body.round <= MAX_ROUND
                     && certificate.iter_signers().all(|signer| committee.contains(signer))
             }
+            Self::State(StateRecord::Message(Message::Notarization(notarization))) => {
+                notarization.attestations.body.view.0 <= MAX_ROUND
+                    && notarization.is_well_formed(committee)
+            }
             Self::State(StateRecord::Message(message)) => message
                 .get_vote()
                 .is_none_or(|vote| vote.body.round <= MAX_ROUND && committee.contains(vote.signer)),

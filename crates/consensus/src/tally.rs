@@ -54,13 +54,6 @@ impl Tally {
         self.count_votes(vote) >= env.get_committee().get_weak_quorum()
     }
 
-    /// Returns the number of votes for the most voted digest of `round`.
-    pub fn get_leading_count(&self, round: u64) -> usize {
-        let signatures =
-            self.rounds.get(&round).into_iter().flat_map(|round| round.signatures.values());
-        signatures.map(Vec::len).max().unwrap_or(0)
-    }
-
     /// Iterates in increasing order over the rounds above `round` with at least `threshold` voters.
     pub fn iter_rounds_above(
         &self,

@@ -33,7 +33,7 @@ impl Strategy for VoteForEverything {
         if let Event::Message(_, Message::Vote(signed)) = &event {
             let kinds: &[VoteKind] = match signed.body.kind {
                 VoteKind::Accept | VoteKind::Commit => &[VoteKind::Accept, VoteKind::Commit],
-                VoteKind::Notarize | VoteKind::Finalize => {
+                VoteKind::Notarize | VoteKind::Header | VoteKind::Finalize => {
                     &[VoteKind::Notarize, VoteKind::Finalize]
                 }
                 VoteKind::Nullify => &[VoteKind::Nullify],

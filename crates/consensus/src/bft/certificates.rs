@@ -3,11 +3,14 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use kiravale_kernel::{CertifiedViews, SkipCertificate, Verified};
+use kiravale_kernel::{
+    Attestation, CertifiedViews, Notarization, Parent, SkipCertificate, Verified, ViewCertificate,
+};
 use kiravale_types::{
     Digest, Epoch, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteCertificate, VoteKind,
 };
 
+use super::view_votes::ViewVotes;
 use crate::chain::Chain;
 use crate::dissemination::Environment;
 use crate::instance::Context;
@@ -20,7 +23,7 @@ pub(super) struct ViewCertificates {
     epoch: Epoch,
     terms: TermLength,
     certified: CertifiedViews,
-    notarize_votes: Tally,
+    view_votes: ViewVotes,
     nullify_votes: Tally,
     finalize_votes: Tally,
 }
@@ -39,14 +42,14 @@ impl ViewCertificates {
             epoch,
             terms: context.env.config.parameters.term_length,
             certified: CertifiedViews::new(&context.voter, epoch),
-            notarize_votes: Tally::default(),
+            view_votes: ViewVotes::default(),
             nullify_votes: Tally::default(),
             finalize_votes: Tally::default(),
         }
     }
 
-    pub fn get_notarize_votes(&self) -> &Tally {
-        &self.notarize_votes
+    pub fn get_view_votes(&self) -> &ViewVotes {
+        &self.view_votes
     }
 
     /// Returns the validators with a nullify vote that covers `view`, and that no finalization has
@@ -57,36 +60,60 @@ impl ViewCertificates {
         rounds.flat_map(|round| self.nullify_votes.get_voters(round).iter()).collect()
     }
 
-    /// Returns the highest view that a certificate ends, and its head if it is notarized.
-    pub fn get_last_ended_view(&self) -> (View, Option<Digest>) {
-        let notarized = self.iter_notarizations(..).next_back();
-        let notarized = notarized.map(|votes| (View(votes.body.round), Some(votes.body.digest)));
+    /// Returns the highest view that a certificate ends.
+    pub fn get_last_ended_view(&self) -> View {
         let nullified = self.iter_nullifications().next_back();
-        let nullified =
-            nullified.map(|votes| (self.terms.get_last_view(View(votes.body.round)), None));
+        let nullified = nullified.map(|it| self.terms.get_last_view(View(it.get_vote().round)));
+        let notarized = self.get_highest_notarization().map(|it| View(it.get_vote().round));
         notarized.max(nullified).unwrap_or_default()
     }
 
-    pub fn iter_unfinalized(&self) -> impl DoubleEndedIterator<Item = &Verified<VoteCertificate>> {
-        self.iter_notarizations(self.get_finalized_view().next()..)
+    /// The finalization counts as one.
+    pub fn get_highest_notarization(&self) -> Option<&ViewCertificate> {
+        self.iter_notarizations(..).next_back()
+    }
+
+    pub fn iter_unfinalized(&self) -> impl DoubleEndedIterator<Item = Vote> {
+        self.iter_notarizations(self.get_finalized_view().next()..).map(ViewCertificate::get_vote)
     }
 
     pub fn has_unfinalized_block(&self, chain: &Chain) -> bool {
         let finalization = self.get_notarization(self.get_finalized_view());
         let finalized_head =
-            finalization.map_or(chain.get_committed().head, |certificate| certificate.body.digest);
-        self.iter_unfinalized()
-            .next_back()
-            .is_some_and(|highest| highest.body.digest != finalized_head)
+            finalization.map_or(chain.get_committed().head, |it| it.get_vote().digest);
+        self.iter_unfinalized().next_back().is_some_and(|highest| highest.digest != finalized_head)
     }
 
-    /// Returns whether the vote is the signer's first of its kind in its view.
+    /// Returns whether the vote is the signer's first with its mark in its view.
     pub fn insert_vote(&mut self, env: &mut Environment, vote: &Signed<Vote>) -> bool {
         match vote.body.kind {
-            VoteKind::Notarize => self.notarize_votes.insert(vote),
+            VoteKind::Notarize | VoteKind::Header => self.view_votes.insert_vote(vote),
             VoteKind::Nullify => self.nullify_votes.insert(vote),
             VoteKind::Finalize => self.finalize_votes.insert(vote),
             _ => env.require_valid(vote.signer, false),
+        }
+    }
+
+    pub fn insert_attestation(&mut self, attestation: &Signed<Attestation>) {
+        self.view_votes.insert_attestation(attestation);
+    }
+
+    /// Takes a notarization with header votes. If `from` is this validator, it comes from its log.
+    pub fn handle_notarization(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        notarization: Arc<Notarization>,
+    ) {
+        if !self.is_new(&notarization.attestations.body.to_vote(VoteKind::Notarize)) {
+            return;
+        }
+        let verified = match from == env.config.own_index {
+            true => Some(Verified::restore_notarization(notarization)),
+            false => Verified::verify_notarization(env.get_committee(), notarization),
+        };
+        if let Some(notarization) = env.require_verified(from, verified) {
+            store_certificate(env, &mut self.certified, notarization.into());
         }
     }
 
@@ -103,7 +130,7 @@ impl ViewCertificates {
         if self.is_new(&certificate.body)
             && let Some(certificate) = env.verify_certificate(from, certificate)
         {
-            store_certificate(env, &mut self.certified, certificate);
+            store_certificate(env, &mut self.certified, certificate.into());
         }
     }
 
@@ -130,35 +157,29 @@ impl ViewCertificates {
     pub fn certify_votes(&mut self, Context { env, chain, .. }: &mut Context) {
         let (quorum, finalized_view) =
             (env.get_committee().get_quorum(), self.get_finalized_view());
-        let tallies = [
-            (VoteKind::Notarize, &mut self.notarize_votes),
-            (VoteKind::Nullify, &mut self.nullify_votes),
-        ];
-        for (kind, tally) in tallies {
-            let is_new = |&round: &u64| {
-                self.certified.is_new(&Vote {
-                    kind,
-                    epoch: self.epoch,
-                    round,
-                    digest: Digest::ZERO,
-                })
-            };
-            let rounds: Vec<_> =
-                tally.iter_rounds_above(finalized_view.0, quorum).filter(is_new).collect();
-            for round in rounds {
-                if let Some(certificate) = tally.certify(env, round, quorum) {
-                    // Peers that a faulty voter or a stalled link left short of a quorum follow at
-                    // once. Within a term they vote on without the certificate (B9).
-                    let view = View(round);
-                    if certificate.body.kind == VoteKind::Nullify
-                        || view == self.terms.get_first_view(view)
-                        || view == self.terms.get_last_view(view)
-                    {
-                        env.send(Recipient::All, Message::from(&certificate));
-                    }
-                    store_certificate(env, &mut self.certified, certificate);
-                }
+        let is_new = |kind, round| {
+            self.certified.is_new(&Vote { kind, epoch: self.epoch, round, digest: Digest::ZERO })
+        };
+        let views = self.view_votes.iter_complete_views(env.get_committee(), finalized_view);
+        let views = Vec::from_iter(views.filter(|view| is_new(VoteKind::Notarize, view.0)));
+        let rounds = self.nullify_votes.iter_rounds_above(finalized_view.0, quorum);
+        let rounds = Vec::from_iter(rounds.filter(|&round| is_new(VoteKind::Nullify, round)));
+        let mut certificates = Vec::from_iter(
+            views.into_iter().filter_map(|it| self.view_votes.certify_view(env, it)),
+        );
+        let nullifications =
+            rounds.into_iter().filter_map(|round| self.nullify_votes.certify(env, round, quorum));
+        certificates.extend(nullifications.map(ViewCertificate::from));
+        for certificate in certificates {
+            // Peers that a faulty voter or a stalled link left short of a quorum follow at once.
+            // Within a term they vote on without the certificate (B9).
+            let Vote { kind, round, .. } = certificate.get_vote();
+            let term_ends =
+                [self.terms.get_first_view(View(round)), self.terms.get_last_view(View(round))];
+            if kind == VoteKind::Nullify || term_ends.contains(&View(round)) {
+                env.send(Recipient::All, Message::from(&certificate));
             }
+            store_certificate(env, &mut self.certified, certificate);
         }
         if let Some(certificate) =
             self.finalize_votes.certify_highest(env, finalized_view.0, quorum)
@@ -180,16 +201,16 @@ impl ViewCertificates {
 
     /// Forgets the votes up to and including `view`.
     fn prune_votes(&mut self, view: View) {
-        for tally in [&mut self.notarize_votes, &mut self.nullify_votes, &mut self.finalize_votes] {
-            tally.prune(view.0);
-        }
+        self.view_votes.prune_views(view);
+        self.nullify_votes.prune(view.0);
+        self.finalize_votes.prune(view.0);
     }
 
     /// B1: returns the view that this validator's proposal for `view` extends.
     pub fn find_parent_view(&self, context: &mut Context, view: View) -> Readiness<View> {
         let parent_view = self.get_parent_view(view);
         let holders = context.env.peers.get_healthy();
-        self.check_parent_view(context, (parent_view, view), holders).map(|()| parent_view)
+        self.check_parent_view(context, (parent_view, view), holders).map(|_| parent_view)
     }
 
     /// Asks the kernel whether a proposal for the second of `views` may extend the first, and
@@ -199,8 +220,8 @@ impl ViewCertificates {
         Context { env, voter, .. }: &mut Context,
         views: (View, View),
         holders: ValidatorSet,
-    ) -> Readiness<()> {
-        let result = voter.find_parent(self, views).map(|_| ());
+    ) -> Readiness<Parent> {
+        let result = voter.find_parent(self, views);
         if result == Err(NotReady::Pending) {
             for view in self.iter_missing_views(views).take(64) {
                 env.fetch(FetchItem::ViewCertificates(self.epoch, view), holders);
@@ -223,8 +244,9 @@ impl ViewCertificates {
     }
 
     pub fn count_items(&self) -> usize {
-        let tallies = [&self.notarize_votes, &self.nullify_votes, &self.finalize_votes];
+        let tallies = [&self.nullify_votes, &self.finalize_votes];
         self.iter_notarizations(..).chain(self.iter_nullifications()).count()
+            + self.view_votes.count_items()
             + tallies.map(Tally::count_items).iter().sum::<usize>()
     }
 
@@ -244,9 +266,9 @@ impl From<&Verified<SkipCertificate>> for Message {
 fn store_certificate(
     env: &mut Environment,
     certified: &mut CertifiedViews,
-    certificate: Verified<VoteCertificate>,
+    certificate: ViewCertificate,
 ) {
-    let Vote { kind, epoch, round, .. } = certificate.body;
+    let Vote { kind, epoch, round, .. } = certificate.get_vote();
     let view = View(round);
     let last_view = env.config.parameters.term_length.get_last_view(view);
     for round in round..=if kind == VoteKind::Nullify { last_view.0 } else { round } {

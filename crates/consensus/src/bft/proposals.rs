@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kiravale_kernel::Verified;
-use kiravale_types::{Digest, ValidatorIndex, ValidatorSet, View, Vote, VoteKind, VrfInput};
+use kiravale_types::{Digest, ValidatorIndex, View, Vote, VoteKind};
 
 use crate::dissemination::Environment;
 use crate::{BftProposal, FetchItem, Message, Recipient};
@@ -17,9 +18,7 @@ pub(super) struct Proposals {
 
 struct Candidate {
     proposal: Verified<BftProposal>,
-    /// The output of the unverified VRF proof.
-    vrf_output: Option<Digest>,
-    is_vrf_verified: bool,
+    arrived_at: Duration,
     /// Invalid, or its proposer equivocated.
     is_rejected: bool,
 }
@@ -58,11 +57,8 @@ impl Proposals {
             return;
         }
         let is_rejected = !proposal.is_block_attributable(env.get_committee());
-        let vrf_output = proposal.vrf_proof.map(|proof| proof.get_output());
-        candidates.insert(
-            vote.signer,
-            Candidate { proposal, vrf_output, is_vrf_verified: false, is_rejected },
-        );
+        candidates
+            .insert(vote.signer, Candidate { proposal, arrived_at: env.get_time(), is_rejected });
     }
 
     /// Returns the proposal of `proposer` for `view`, unless it is rejected.
@@ -71,8 +67,13 @@ impl Proposals {
         (!candidate.is_rejected).then_some(&candidate.proposal)
     }
 
+    /// Returns when the proposal of `proposer` for `view` arrived, even if it is rejected.
+    pub fn get_arrival(&self, view: View, proposer: ValidatorIndex) -> Option<Duration> {
+        Some(self.views.get(&view)?.get(&proposer)?.arrived_at)
+    }
+
     pub fn is_rejected(&self, view: View, proposer: ValidatorIndex) -> bool {
-        self.get_proposers(view).contains(proposer) && self.get(view, proposer).is_none()
+        self.get_arrival(view, proposer).is_some() && self.get(view, proposer).is_none()
     }
 
     pub fn reject(&mut self, view: View, proposer: ValidatorIndex) {
@@ -80,16 +81,6 @@ impl Proposals {
         {
             candidate.is_rejected = true;
         }
-    }
-
-    pub fn get_proposers(&self, view: View) -> ValidatorSet {
-        self.views.get(&view).into_iter().flat_map(BTreeMap::keys).copied().collect()
-    }
-
-    /// Returns how many proposers consider `view` open.
-    pub fn count_open(&self, view: View) -> usize {
-        let candidates = self.views.get(&view).into_iter().flat_map(BTreeMap::values);
-        candidates.filter(|candidate| candidate.vrf_output.is_some()).count()
     }
 
     pub fn find_by_head(
@@ -101,36 +92,6 @@ impl Proposals {
         candidates
             .map(|candidate| &candidate.proposal)
             .filter(move |proposal| proposal.head == head)
-    }
-
-    /// B6: returns the proposal with the lowest verified VRF output, apart from those of `excluded`.
-    /// It relays each new lowest one, so that one stalled link does not split the vote.
-    pub fn find_lowest(
-        &mut self,
-        env: &mut Environment,
-        input: &VrfInput,
-        excluded: ValidatorSet,
-    ) -> Option<Verified<BftProposal>> {
-        let candidates = self.views.get_mut(&input.view)?;
-        loop {
-            let eligible = candidates.iter_mut().filter(|(proposer, candidate)| {
-                !candidate.is_rejected
-                    && candidate.vrf_output.is_some()
-                    && !excluded.contains(**proposer)
-            });
-            let (&proposer, lowest) = eligible.min_by_key(|(_, candidate)| candidate.vrf_output)?;
-            if !lowest.is_vrf_verified {
-                let is_valid =
-                    env.get_committee().verify_vrf(proposer, input, &lowest.proposal.vrf_proof?);
-                if !env.require_valid(proposer, is_valid) {
-                    lowest.is_rejected = true;
-                    continue;
-                }
-                lowest.is_vrf_verified = true;
-                env.send(Recipient::All, Message::BftProposal(lowest.proposal.to_shared()));
-            }
-            return Some(lowest.proposal.clone());
-        }
     }
 
     pub fn count_items(&self) -> usize {

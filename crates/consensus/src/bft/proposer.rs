@@ -1,18 +1,17 @@
-//! B1, B6, B8, B9, H1: this validator's proposals.
+//! B1, B8, B9, C9, H1: this validator's proposals.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kiravale_types::{
-    Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
+    BatchId, Block, BlockInputs, ChainState, Digest, EntryKind, Timestamp, ValidatorSet, View,
+    VoteKind,
 };
 
-use super::views::get_batch_deadline;
 use super::{Bft, MAX_PIPELINE_DEPTH};
 use crate::BuildId;
 use crate::instance::Context;
 use crate::policy::PROCESSING_MARGIN;
-use crate::readiness::{NotReady, Readiness, require_condition};
+use crate::readiness::{NotReady, Readiness};
 use crate::switch_policy::build_set_change;
 
 /// A block that this validator will propose.
@@ -21,8 +20,6 @@ pub(super) struct OwnBuild {
     id: BuildId,
     parent_view: View,
     view: View,
-    /// See [`Bft::find_early_parent`].
-    is_early: bool,
 }
 
 impl Bft {
@@ -30,20 +27,21 @@ impl Bft {
         if let Some(parent) = self.find_early_parent(context) {
             return self.poll_early_proposal(context, parent);
         }
-        self.build.take_if(|own| own.is_early && self.current.is_open);
         let view = self.get_voting_view(context);
-        let is_proposer = context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
+        let is_proposer = self.term.leader == context.env.config.own_index
+            && context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
             && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
-            && (self.current.is_open
-                || (self.current.leader == Some(context.env.config.own_index)
-                    && !context.env.is_stopping));
+            && !context.env.is_stopping
+            && !self.is_leader_uncertain(context);
         if !is_proposer {
             return;
         }
-        if let Some(OwnBuild { id, parent_view, .. }) = self.build.filter(|own| own.view == view) {
-            if view == self.current.view {
-                self.current.progressed_at = context.env.get_time();
-            }
+        // An early block may extend a view that has been nullified instead of notarized.
+        let is_usable = |own: &OwnBuild| {
+            own.view == view
+                && context.voter.find_parent(&self.certificates, (own.parent_view, view)).is_ok()
+        };
+        if let Some(OwnBuild { id, parent_view, .. }) = self.build.filter(is_usable) {
             match context.chain.tree.get_own_block(id) {
                 Ok(block) => {
                     let head = block.header.compute_hash();
@@ -64,10 +62,7 @@ impl Bft {
     /// extend, until the own votes have reached those proposals.
     fn find_early_parent(&self, context: &Context) -> Option<(View, Arc<ChainState>)> {
         let (Context { env, chain, voter, .. }, current) = (context, self.current.view);
-        if self.current.is_open
-            || env.is_stopping
-            || voter.has_binding_nullify_vote(self.epoch, current)
-        {
+        if env.is_stopping || self.has_given_up(context) {
             return None;
         }
         let last_view = self.terms.get_last_view(current);
@@ -76,20 +71,15 @@ impl Bft {
             Some(vote) => {
                 let state = chain.tree.get_state(&vote.digest)?;
                 let proposal = self.early_proposal.filter(|&(view, _)| view > last_view);
-                let leader = self.schedule.find_live_leader(&env.peers, state, last_view.next());
+                let leader = self.schedule.get_slot_leader(state, last_view.next());
                 (leader, proposal.unwrap_or((last_view, vote.digest)))
             }
             None => {
                 let views = self.get_voting_view(context)..last_view;
-                (self.current.leader?, self.early_proposal.filter(|it| views.contains(&it.0))?)
+                (self.term.leader, self.early_proposal.filter(|it| views.contains(&it.0))?)
             }
         };
-        // The next view is open if work is overdue by then (B6), and this validator could not join its draw.
-        let is_on_time =
-            get_batch_deadline(context, self.get_notarized_state(context), Duration::ZERO)
-                .is_none_or(|it| env.get_time() + env.timing.quorum_round_trip < it);
         let is_permitted = leader == env.config.own_index
-            && is_on_time
             && view < self.terms.get_last_view(last_view.next())
             && view.0 - current.0 < MAX_PIPELINE_DEPTH
             && voter.can_cast(VoteKind::Propose, self.epoch, view.next().0);
@@ -120,21 +110,14 @@ impl Bft {
         {
             return;
         }
-        let Context { env, lanes, chain, .. } = context;
-        let inputs = BlockInputs {
-            tips: lanes.select_received_tips(env, &parent),
-            ..BlockInputs::default()
-        };
+        let inputs = BlockInputs { tips: self.select_tips(context, &parent), ..Default::default() };
         if !inputs.tips.is_empty() {
-            let time = (self.epoch, env.choose_timestamp(parent.header.timestamp));
-            let id = chain.tree.start_own_build(env, lanes, &parent, time, inputs);
-            self.build = id.map(|id| OwnBuild { id, parent_view, view, is_early: true });
-            self.propose_at = env.get_time() + env.timing.block_interval;
+            let timestamp = context.env.choose_timestamp(parent.header.timestamp);
+            self.start_build(context, (parent_view, view), &parent, timestamp, inputs);
         }
     }
 
     fn start_proposal(&mut self, context: &mut Context, view: View) -> Readiness<()> {
-        require_condition(!self.current.is_open || self.current.pending_since.is_some())?;
         let parent_view = if view == self.current.view {
             self.certificates.find_parent_view(context, view)?
         } else {
@@ -142,13 +125,13 @@ impl Bft {
         };
         let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
         let are_views_failing = self.are_views_failing(context);
-        let Context { env, lanes, chain, .. } = context;
+        let env = &mut context.env;
         if inputs.tips.is_empty() && inputs.system_entry.is_none() {
             // The parent's finalization is usually on its way, and makes an empty view needless.
+            let is_due = self.term.follows_failure && view == self.terms.get_first_view(view);
             let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN;
             let pending_since = self.current.pending_since.filter(|_| view == self.current.view);
-            if pending_since.is_some_and(|since| self.current.is_open || env.is_due(since + delay))
-            {
+            if pending_since.is_some_and(|since| is_due || env.is_due(since + delay)) {
                 env.count_branch("proposal_empty");
                 self.send_proposal(context, (parent_view, view), parent.head, None);
             }
@@ -161,13 +144,36 @@ impl Bft {
         } else {
             env.choose_timestamp(parent.header.timestamp)
         };
+        self.start_build(context, (parent_view, view), &parent, timestamp, inputs);
         // G4: nothing is ordered between a handover and a due seal, so pacing would only add to that pause.
-        let interval = env.timing.block_interval
-            * u32::from(!parent.registry.is_set_change_due() || !is_handover);
-        let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
-        self.build = id.map(|id| OwnBuild { id, parent_view, view, is_early: false });
-        self.propose_at = env.get_time() + interval;
+        if is_handover && parent.registry.is_set_change_due() {
+            self.propose_at = context.env.get_time();
+        }
         Ok(())
+    }
+
+    fn start_build(
+        &mut self,
+        Context { env, lanes, chain, .. }: &mut Context,
+        (parent_view, view): (View, View),
+        parent: &ChainState,
+        timestamp: Timestamp,
+        inputs: BlockInputs,
+    ) {
+        self.term.window.record_block(view, lanes.count_bytes(env, parent, &inputs.tips));
+        let id = chain.tree.start_own_build(env, lanes, parent, (self.epoch, timestamp), inputs);
+        self.build = id.map(|id| OwnBuild { id, parent_view, view });
+        self.propose_at = env.get_time() + env.timing.block_interval;
+    }
+
+    /// F6, C9.
+    fn select_tips(
+        &self,
+        Context { env, lanes, .. }: &Context,
+        parent: &ChainState,
+    ) -> Vec<BatchId> {
+        let tips = lanes.select_received_tips(env, parent);
+        lanes.limit_tips(env, parent, &tips, self.term.window.compute_block_limit(env))
     }
 
     /// Returns the state to extend, and the inputs of the block.
@@ -186,7 +192,7 @@ impl Bft {
             inputs.failed_leader = self.get_failed_leader((parent_view, view), &parent);
             // A seal is alone in its block, so after a failure, batches that have waited long go first.
             let Context { env, lanes, switch_policy, .. } = &*context;
-            let is_batch_late = self.current.is_open
+            let is_batch_late = parent_view.next() < view
                 && lanes
                     .get_oldest_pending_time(&parent.cut)
                     .is_some_and(|since| since + env.timing.commit_timeout / 2 < env.get_time());
@@ -205,11 +211,8 @@ impl Bft {
             let handover_state = self.handover.as_mut().ok_or(NotReady::Invalid)?;
             let quorum = context.env.get_committee().get_quorum();
             let handover = handover_state.build_handover(quorum).ok_or(NotReady::Pending)?;
-            let (_, parent) =
+            let parent =
                 handover_state.resolve_init_state(context, &handover, ValidatorSet::default())?;
-            if !self.current.is_open {
-                context.env.count_branch("handover_by_sequencer");
-            }
             inputs.system_entry =
                 Some(context.env.sign_epoch_entry(EntryKind::Handover, self.epoch, &handover));
             if self.are_views_failing(context) {
@@ -217,15 +220,7 @@ impl Bft {
             }
             parent
         };
-        inputs.tips = if self.current.is_open {
-            context.lanes.select_available_tips(
-                &context.env,
-                &parent,
-                self.timeouts.has_open_view_failed(),
-            )
-        } else {
-            context.lanes.select_received_tips(&context.env, &parent)
-        };
+        inputs.tips = self.select_tips(context, &parent);
         Ok((parent, inputs))
     }
 
@@ -237,8 +232,6 @@ impl Bft {
         block: Option<Arc<Block>>,
     ) {
         let Context { env, voter, .. } = context;
-        let input = self.get_vrf_input(view);
-        let vrf_proof = self.current.is_open.then(|| env.prove_vrf(&input));
-        voter.sign_proposal(env, self.epoch, (parent_view, view), (head, block), vrf_proof);
+        voter.sign_proposal(env, self.epoch, (parent_view, view), (head, block));
     }
 }

@@ -131,12 +131,6 @@ impl BlockTree {
         inputs.chain(self.iter_own_build_inputs()).flat_map(|inputs| inputs.tips.iter().copied())
     }
 
-    /// Returns when the lowest ancestor of the block `hash` that is above `height` arrived from a peer.
-    pub fn get_oldest_arrival(&self, hash: Digest, height: Height) -> Option<Duration> {
-        let ancestors = self.iter_ancestors(hash).take_while(|(_, header)| header.height > height);
-        self.nodes[&ancestors.last()?.0].received_at
-    }
-
     /// Keeps a well-formed block whose header hash is `hash`.
     pub fn insert_block(&mut self, env: &mut Environment, hash: Digest, block: &Arc<Block>) {
         if self.is_within_depth(block.header.height) {

@@ -95,7 +95,7 @@ impl CatchUp {
         let is_connecting = is_download_needed
             && missing_count > 0
             && heard_count < env.get_committee().get_quorum();
-        // B6: an open view may need every validator that is not behind, whatever f peers report.
+        // After a failure, the quorum may need every validator that is not behind, whatever f peers report.
         let is_congested = self.live_path.is_congested(env) && !env.fetcher.selector.is_urgent;
         let is_bypassed = (is_behind || is_congested) && is_quorum_committing(env);
         env.fetcher.window.is_bypassed = is_bypassed;

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use kiravale_kernel::{Verified, Voter};
 use kiravale_types::{
-    CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, VoteCertificate, VoteKind,
+    CertifiedHead, ChainState, Digest, Epoch, Height, ValidatorIndex, ValidatorSet,
+    VoteCertificate, VoteKind,
 };
 
 pub(crate) use self::block_tree::BlockTree;
@@ -34,6 +35,8 @@ pub(crate) struct Chain {
     /// The votes of `head`.
     head_certificate: Option<Verified<VoteCertificate>>,
     pending: PendingCertificates,
+    /// C3: the slot and the attesters of the highest known notarization.
+    attesters: ((Epoch, u64), ValidatorSet),
     /// The last committed blocks, oldest first. Never empty. Catch-up leaves gaps.
     recent_commits: VecDeque<RecentCommit>,
 }
@@ -55,6 +58,7 @@ impl Chain {
                 .map(|head| Verified::restore(head.votes.clone().into())),
             head,
             pending: PendingCertificates::default(),
+            attesters: Default::default(),
             recent_commits: [commit].into(),
         }
     }
@@ -93,6 +97,19 @@ impl Chain {
     pub fn get_recent_head(&self, height: Height) -> Option<Digest> {
         let index = self.recent_commits.binary_search_by_key(&height, |commit| commit.height);
         Some(self.recent_commits[index.ok()?].head)
+    }
+
+    pub fn record_attesters(&mut self, slot: (Epoch, u64), attesters: ValidatorSet) {
+        self.attesters = (slot, attesters);
+    }
+
+    /// C3: returns validators of which an honest one stores the head that is notarized in `slot`. The
+    /// signers of its finalization may all lack it.
+    pub fn get_attesters(&self, env: &Environment, slot: (Epoch, u64)) -> ValidatorSet {
+        match self.attesters {
+            (notarized_slot, attesters) if slot <= notarized_slot => attesters,
+            _ => env.get_committee().iter_validators().collect(),
+        }
     }
 
     /// Verifies and keeps a commit certificate from `peer`, unless it adds nothing.
@@ -155,13 +172,17 @@ impl Chain {
         voter: &mut Voter,
     ) -> bool {
         let (mut highest, mut is_replaying) = (None, false);
-        let mut resolve_block = |tree: &mut BlockTree, certificate: &Verified<VoteCertificate>| {
-            let signers = certificate.iter_signers().collect();
-            tree.resolve_block(env, lanes, certificate.body.digest, signers, true)
+        let mut resolve_block = |chain: &mut Self, certificate: &Verified<VoteCertificate>| {
+            let holders = match certificate.body.kind {
+                VoteKind::Finalize => chain.get_attesters(env, certificate.body.get_slot()),
+                _ => certificate.iter_signers().collect(),
+            };
+            chain.tree.resolve_block(env, lanes, certificate.body.digest, holders, true)
         };
-        let mut certificates = self.pending.iter_certificates();
+        let pending = std::mem::take(&mut self.pending);
+        let mut certificates = pending.iter_certificates();
         for certificate in certificates.by_ref() {
-            let Ok(state) = resolve_block(&mut self.tree, certificate) else {
+            let Ok(state) = resolve_block(self, certificate) else {
                 is_replaying = self.tree.is_rebuilding(&certificate.body.digest);
                 break;
             };
@@ -169,8 +190,9 @@ impl Chain {
         }
         // F6: the later blocks would otherwise wait for their data one after another.
         if let Some(last) = certificates.next_back().filter(|_| !is_replaying) {
-            let _ = resolve_block(&mut self.tree, last);
+            let _ = resolve_block(self, last);
         }
+        self.pending = pending;
         let Some((state, certificate)) = highest else { return false };
         if is_replaying && state.header.height.0 < self.get_height().0 + REPLAY_COMMIT_BLOCK_COUNT {
             return false;
@@ -253,6 +275,6 @@ impl Chain {
     /// G4: `state` is that of the committed seal, with the indexes of the next set.
     pub fn enter_next_set(&mut self, state: Arc<ChainState>) {
         self.tree.enter_next_set(state);
-        self.pending = PendingCertificates::default();
+        (self.pending, self.attesters) = Default::default();
     }
 }

@@ -8,7 +8,7 @@ mod reports;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kiravale_types::evidence::Offense;
+use kiravale_types::evidence::{Offense, are_votes_conflicting};
 use kiravale_types::{
     Digest, Epoch, Height, Signature, Signed, ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
@@ -78,23 +78,33 @@ impl VoteHistory {
         from: ValidatorIndex,
         message: &Message,
     ) -> Vec<(ValidatorIndex, Offense)> {
-        let signed = match message {
-            Message::ConflictingVote(vote) => Some(vote),
-            _ => message.get_vote(),
-        };
-        let single = signed.map(|vote| (vote.signer, vote.signature));
-        let (vote, signatures) = match (message, signed) {
-            (Message::Certificate(votes), _) => (votes.body, &votes.signatures[..]),
-            (_, Some(vote)) => (vote.body, single.as_slice()),
-            _ => return Vec::new(),
-        };
+        let mut inspect = |vote, signatures: &[_]| self.inspect_votes(env, from, vote, signatures);
+        match (message, message.get_vote()) {
+            (Message::Certificate(votes), _) => inspect(votes.body, &votes.signatures),
+            (Message::Notarization(notarization), _) => {
+                notarization.list_votes().map(|it| inspect(it.body, &it.signatures)).concat()
+            }
+            (Message::ConflictingVote(vote), _) | (_, Some(vote)) => {
+                inspect(vote.body, &[(vote.signer, vote.signature)])
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn inspect_votes(
+        &mut self,
+        env: &mut Environment,
+        from: ValidatorIndex,
+        vote: Vote,
+        signatures: &[(ValidatorIndex, Signature)],
+    ) -> Vec<(ValidatorIndex, Offense)> {
         let mut offenses = Vec::new();
         let (slot, size) = ((vote.epoch, vote.round, vote.kind), env.get_committee().get_size());
         if signatures.len() > size {
             return offenses;
         }
         self.open_slot(env, slot);
-        for kind in vote.kind.get_excluded_kind().into_iter().chain([vote.kind]) {
+        for kind in vote.kind.iter_conflicting_kinds() {
             let Some(known_votes) = self.slots.get_mut(&(slot.0, slot.1, kind)) else { continue };
             for &(signer, signature) in signatures {
                 let Some(known) = known_votes.votes.get_mut(signer.as_usize()) else { continue };
@@ -112,7 +122,7 @@ impl VoteHistory {
                         return offenses;
                     } else if !env.get_committee().verify(&first) {
                         *known = None;
-                    } else if first.body != vote {
+                    } else if are_votes_conflicting(&first.body, &vote) {
                         offenses.push((
                             signer,
                             Offense::ConflictingVotes([first.into(), second.into()]),

@@ -196,10 +196,7 @@ fn find_causes(
         .filter(|&validator| env.peers.is_stalled(validator));
     causes.extend(stalled.map(ComplaintCause::ValidatorStalled));
     for (validator, record) in env.get_committee().iter_validators().zip(&committed.validators) {
-        // D5: a validator that is behind names a successor too, and stalls only if it does not advance.
-        let is_stopping =
-            env.peers.get_successor(validator).is_some() && !env.peers.is_behind(validator);
-        if !record.is_exempt && is_stopping {
+        if !record.is_exempt && env.peers.is_stopping(validator) {
             // A4: ledger time makes all validators name the same cause.
             let level = record.leader_backoff.get_level(committed.header.timestamp);
             causes.push(if level < MAX_PLANNED_STOP_COUNT {

@@ -16,15 +16,15 @@ use std::time::Duration;
 
 use kiravale_kernel::{AbortedEpoch, Verified};
 use kiravale_types::{
-    AbortCause, AbortCertificate, BatchId, ComplaintCause, Epoch, Height, Mode, Signed,
-    ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
+    AbortCertificate, BatchId, Epoch, Height, Mode, Signed, ValidatorIndex, ValidatorSet, View,
+    Vote, VoteKind,
 };
 
 use self::complaints::{Complaints, PendingWork};
 use self::sequencer::Sequencer;
 use self::vote_routing::VoteRouting;
 use crate::dissemination::Environment;
-use crate::instance::{Abort, Context, Instance, InstanceSummary};
+use crate::instance::{Abort, AwaitedVotes, Context, Instance, InstanceSummary};
 use crate::policy::PROCESSING_MARGIN;
 use crate::tally::Tally;
 use crate::{FetchItem, Message, OptimisticProposal};
@@ -180,22 +180,8 @@ impl Optimistic {
         }
     }
 
-    fn build_abort(&mut self, context: &Context, epoch: AbortedEpoch) -> Abort {
-        let is_sequencer_trusted = match epoch.get_certificate().get_cause() {
-            AbortCause::Complaints(ComplaintCause::ValidatorStalled(validator)) => {
-                validator != self.sequencer
-            }
-            AbortCause::Complaints(ComplaintCause::PlannedStop(_)) => true,
-            cause => cause == AbortCause::Complaints(ComplaintCause::Governance),
-        };
-        let Context { env, chain, .. } = context;
-        let since = self.pending_work.get_oldest().unwrap_or(env.get_time());
-        Abort {
-            epoch,
-            commit_votes: std::mem::take(&mut self.commit_votes),
-            handover_leader: is_sequencer_trusted.then_some(self.sequencer),
-            progress_deadline: since.max(chain.get_committed_at()) + env.timing.commit_timeout,
-        }
+    fn build_abort(&mut self, epoch: AbortedEpoch) -> Abort {
+        Abort { epoch, commit_votes: std::mem::take(&mut self.commit_votes) }
     }
 
     fn prune(&mut self, context: &mut Context) {
@@ -228,8 +214,8 @@ impl Instance for Optimistic {
             epoch: self.epoch,
             mode,
             view: View(0),
-            is_view_open: false,
-            leader: Some(self.sequencer),
+            has_failed: false,
+            leader: self.sequencer,
             proposers: [self.sequencer].into_iter().collect(),
         }
     }
@@ -283,7 +269,7 @@ impl Instance for Optimistic {
             self.abort.take().or_else(|| self.complaints.combine(&mut context.env, self.epoch))
         {
             let epoch = context.voter.abort_epoch(certificate)?;
-            return Some(self.build_abort(context, epoch));
+            return Some(self.build_abort(epoch));
         }
         let tip = context.voter.get_accepted_tip();
         if self.sequencer == context.env.config.own_index {
@@ -325,14 +311,14 @@ impl Instance for Optimistic {
         self.pending_work.get_oldest().is_some()
     }
 
-    fn get_next_voters(&self, context: &Context) -> (&'static str, ValidatorSet) {
+    fn get_next_voters(&self, context: &Context) -> AwaitedVotes {
         let height = context.chain.get_height().next();
-        let accept_voters = self.accept_votes.get_voters(height.0);
-        if accept_voters.len() < context.env.get_committee().get_quorum() {
-            ("accept", accept_voters)
-        } else {
-            ("commit", self.commit_votes.get_voters(height.0))
-        }
+        let threshold = context.env.get_committee().get_quorum();
+        let (name, signers) = match self.accept_votes.get_voters(height.0) {
+            voters if voters.len() < threshold => ("accept votes", voters),
+            _ => ("commit votes", self.commit_votes.get_voters(height.0)),
+        };
+        AwaitedVotes { name, signers, threshold }
     }
 
     fn get_retained_messages(&self, context: &Context) -> Vec<Message> {

@@ -125,6 +125,9 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
         Message::Certificate(certificate) => {
             committee.verify_threshold(certificate, committee.get_quorum())
         }
+        Message::Notarization(notarization) => {
+            Verified::verify_notarization(committee, notarization.clone()).is_some()
+        }
         Message::Abort(abort) => abort.verify(committee),
         Message::SkipCertificate(skip) => Verified::verify_skip(committee, skip.clone()).is_some(),
         _ => message.get_vote().is_some_and(|vote| committee.verify(vote)),
@@ -268,10 +271,11 @@ impl MergedLog {
     }
 
     fn insert_message(&mut self, message: &Message) {
+        if let Some(vote) = message.get_certified_vote() {
+            self.certificates.insert(vote, message.clone().into());
+            return;
+        }
         match (message, message.get_vote()) {
-            (Message::Certificate(certificate), _) => {
-                self.certificates.insert(certificate.body, message.clone().into());
-            }
             (Message::SkipCertificate(_), _) => self.skip_certificates.push(message.clone().into()),
             (_, Some(vote)) => {
                 if vote.body.kind == VoteKind::Accept {

@@ -118,26 +118,24 @@ impl Witness {
 
     /// Returns whether `vote` is above the last kept vote of its signer and kind.
     pub fn is_new_vote(&self, vote: &Signed<Vote>) -> bool {
-        let last_vote = self.peers[vote.signer.as_usize()].last_votes.get(&vote.body.kind);
+        let last_vote =
+            self.peers[vote.signer.as_usize()].last_votes.get(&vote.body.kind.get_mark_kind());
         last_vote.is_none_or(|last| last.body.get_slot() < vote.body.get_slot())
     }
 
     /// Keeps `vote`, which is verified or came from its signer, if it is its highest of that kind.
     pub fn record_vote(&mut self, vote: &Signed<Vote>) {
         if self.is_new_vote(vote) {
-            self.peers[vote.signer.as_usize()].last_votes.insert(vote.body.kind, *vote);
-            self.unlogged.insert((vote.signer, vote.body.kind));
+            let kind = vote.body.kind.get_mark_kind();
+            self.peers[vote.signer.as_usize()].last_votes.insert(kind, *vote);
+            self.unlogged.insert((vote.signer, kind));
         }
     }
 
     /// Keeps the vote of `signer` in the verified `message`. A vote that this validator holds can
     /// become evidence against a signer that has forgotten it, so the signer must be shown it.
     pub fn record_held_vote(&mut self, signer: ValidatorIndex, message: &Message) {
-        let vote = match message {
-            Message::Certificate(certificate) => certificate.get_signed(signer),
-            _ => message.get_vote().copied().filter(|vote| vote.signer == signer),
-        };
-        vote.inspect(|vote| self.record_vote(vote));
+        message.find_signed_vote(signer).inspect(|vote| self.record_vote(vote));
     }
 
     pub fn get_last_votes(&self, peer: ValidatorIndex) -> Vec<Signed<Vote>> {

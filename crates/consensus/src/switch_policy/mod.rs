@@ -154,14 +154,13 @@ impl SwitchPolicy {
         self.unsigned_match = Some(statement);
     }
 
-    /// `leader` is `None` in an open view, and while it is unknown.
     pub fn poll(
         &mut self,
         env: &mut Environment,
         chain: &Chain,
         voter: &Voter,
         accused: ValidatorSet,
-        leader: Option<ValidatorIndex>,
+        leader: ValidatorIndex,
     ) {
         let committed = chain.get_committed();
         self.accused = accused;
@@ -177,8 +176,10 @@ impl SwitchPolicy {
         self.confirm_matches(env, chain);
         self.can_seal = self.is_seal_permitted(env, committed);
         let since = self.seal_due_since.unwrap_or(env.get_time());
-        let is_due = committed.registry.is_set_change_due()
-            || (self.can_seal && can_proposer_seal(env, leader));
+        // S3: a faulty validator can withhold its Match from the leader alone. A false report of a faulty
+        // leader achieves no more than withholding its own Match.
+        let is_due =
+            committed.registry.is_set_change_due() || (self.can_seal && can_peer_seal(env, leader));
         self.seal_due_since = is_due.then_some(since);
         // S1: a read of this epoch would not count in the next set, and would delay the one that does.
         if env.config.parameters.pin_bft_mode || committed.registry.is_set_change_due() {
@@ -314,18 +315,6 @@ impl SwitchPolicy {
             (observation, own_ledger, suspicions);
         self.observation.reindex(by_key);
         self.suspicions.reindex(by_key);
-    }
-}
-
-/// S3: returns whether `leader`, or without one a quorum, agrees that a seal is permitted. A faulty
-/// validator can withhold its Match from the leader alone, or appear damaged or late only to it. A
-/// false report of a faulty leader achieves no more than withholding its own Match.
-fn can_proposer_seal(env: &Environment, leader: Option<ValidatorIndex>) -> bool {
-    let can_seal = |&peer: &ValidatorIndex| can_peer_seal(env, peer);
-    let committee = env.get_committee();
-    match leader {
-        Some(leader) => can_seal(&leader),
-        None => committee.iter_validators().filter(can_seal).count() >= committee.get_quorum(),
     }
 }
 

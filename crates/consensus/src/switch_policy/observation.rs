@@ -39,7 +39,8 @@ impl Observation {
             if delay > stall_timeout
                 || observation.lateness > MAX_LATENESS
                 || !env.peers.is_voting(peer)
-                || env.peers.get_successor(peer).is_some()
+                || env.peers.is_stopping(peer)
+                || env.peers.is_behind(peer)
             {
                 *observation = ValidatorObservation::default();
             } else {

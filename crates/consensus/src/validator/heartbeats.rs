@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::{Mode, ValidatorIndex};
+use kiravale_types::{Mode, ValidatorIndex, VoteKind};
 
 use super::Validator;
 use crate::dissemination::flow::Slack;
@@ -75,6 +75,7 @@ impl Validator {
         env.is_due(self.heartbeat_timers.heartbeat_at);
         // O4: only a block's collectors receive its votes.
         if let Some(head) = chain.get_head()
+            && head.votes.body.kind != VoteKind::Finalize
             && head.header.epoch >= env.get_committee().get_first_epoch()
         {
             head.votes.iter_signers().for_each(|it| env.peers.record_vote(it, head.header.height));
@@ -88,7 +89,7 @@ impl Validator {
         lanes.update_verification_role(env);
         switch_policy.observation.sample_peers(env);
         let is_report_due = self.heartbeat_timers.round_trips_at <= env.get_time();
-        let leader = self.instance.get_summary().leader.unwrap_or(env.slack.leader);
+        let leader = self.instance.get_summary().leader;
         if is_report_due || leader != env.slack.leader {
             env.slack = Slack::new(&env.config, &env.peers, leader);
         }
@@ -173,7 +174,7 @@ impl Validator {
             can_seal: switch_policy.can_seal,
             needs_all_votes: env.get_time() < env.timing.needs_all_votes_until,
             is_link_quiet: self.heartbeat_timers.is_link_quiet(peer),
-            successor: env.peers.get_successor(env.config.own_index),
+            is_stopping: env.peers.is_stopping(env.config.own_index),
             flow,
             verifier_round_trip_us: env.timing.verifier_round_trip.as_micros() as u32,
             quorum_round_trip_us: env.timing.quorum_round_trip.as_micros() as u32,

@@ -7,6 +7,7 @@ use kiravale_kernel::Verified;
 use kiravale_types::evidence::Offense;
 use kiravale_types::{
     Batch, Block, CertifiedHead, Header, Height, ReadBarrier, ValidatorIndex, ValidatorSet,
+    VoteKind,
 };
 
 use super::Validator;
@@ -18,11 +19,16 @@ use crate::{Announcement, FetchItem, Message, Recipient, RelayHeader};
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
         let Context { env, lanes, chain, evidence, switch_policy, .. } = &mut self.context;
-        if let Some(vote) = message.get_vote().filter(|vote| vote.signer == from) {
-            self.witness.record_vote(vote);
-            if let Some(block) = chain.tree.get_block(&vote.body.digest) {
-                env.peers.record_vote(from, block.header.height);
-            }
+        let vote = message.get_vote().filter(|vote| vote.signer == from);
+        vote.inspect(|vote| self.witness.record_vote(vote));
+        let stored_head = match (&message, vote.map(|vote| vote.body)) {
+            (Message::Attestation(attestation), _) => Some(attestation.body.head),
+            (_, vote) => vote
+                .filter(|it| !matches!(it.kind, VoteKind::Header | VoteKind::Finalize))
+                .map(|it| it.digest),
+        };
+        if let Some(block) = stored_head.and_then(|head| chain.tree.get_block(&head)) {
+            env.peers.record_vote(from, block.header.height);
         }
         for (signer, offense) in self.vote_history.inspect_message(env, from, &message) {
             evidence.insert_offense(env, chain.get_committed(), signer, offense);
@@ -50,7 +56,7 @@ impl Validator {
             Message::Fetch(items) => {
                 if env.require_valid(from, items.len() <= MAX_FETCH_ITEM_COUNT) {
                     let block_count = MAX_ANSWER_BLOCK_COUNT.div_ceil(items.len().max(1));
-                    let is_leader = self.instance.get_summary().leader == Some(from);
+                    let is_leader = self.instance.get_summary().leader == from;
                     self.uplink.send_fetched_batches(env, lanes, (from, is_leader), &items);
                     items.iter().for_each(|item| self.answer_fetch(from, item, block_count));
                 }
@@ -108,6 +114,9 @@ impl Validator {
                 chain.handle_certificate(env, from, certificate);
             }
             Message::Vote(vote) if vote.signer != from => env.report_faulty(from),
+            Message::Attestation(attestation) if attestation.signer != from => {
+                env.report_faulty(from)
+            }
             message => self.route_to_instance(from, message),
         }
     }
@@ -244,5 +253,5 @@ impl Validator {
 
 /// Parent links would reveal a missing chain one block per round trip.
 const MAX_ANSWER_BLOCK_COUNT: usize = 16;
-/// One vote per kind.
+/// One vote per mark.
 const MAX_ANSWER_VOTE_COUNT: usize = 7;

@@ -83,8 +83,8 @@ impl Retransmission {
         let (is_ready, mut kinds) = (budget.get_ready_time() <= now, BTreeSet::new());
         messages.reverse();
         messages.retain(|message| match message {
-            Message::Vote(_) => true,
-            Message::Certificate(votes) if !kinds.insert(votes.body.kind) => {
+            Message::Vote(_) | Message::Attestation(_) => true,
+            _ if message.get_certified_vote().is_some_and(|vote| !kinds.insert(vote.kind)) => {
                 budget.try_take_tokens(message.compute_size(), now)
             }
             _ if cause == ResendCause::Loss => true,
@@ -215,6 +215,7 @@ impl Validator {
         let Context { env, voter, .. } = &mut self.context;
         let votes = voter.iter_resendable().map(Message::from);
         messages.extend(votes.filter(|vote| vote.get_epoch() == Some(epoch)));
+        messages.extend(self.instance.get_last_attestation());
         let terms = env.config.parameters.term_length;
         let first_term = terms.get_term(view).saturating_sub(RESENT_TERM_COUNT);
         // The last vote of a kind can be as old as the epoch.

@@ -3,7 +3,7 @@
 use kiravale_types::{Height, ValidatorIndex, ValidatorSet};
 
 use super::Validator;
-use crate::instance::Context;
+use crate::instance::{AwaitedVotes, Context};
 use crate::{FetchItem, Phase};
 
 impl Validator {
@@ -38,8 +38,8 @@ impl Validator {
             _ => None,
         };
         let lanes: ValidatorSet = env.fetcher.iter_items().filter_map(get_awaited_lane).collect();
-        let (instance, (vote_kind, voters)) =
-            (self.instance.get_summary(), self.instance.get_next_voters(&self.context));
+        let AwaitedVotes { name, signers, threshold } =
+            self.instance.get_next_voters(&self.context);
         let target_height = self.catch_up.get_target_height();
         if chain.get_committed().is_set_retired {
             "the change to the next validator set".to_owned()
@@ -55,15 +55,16 @@ impl Validator {
             format!("proposed batches of validators {}", format_indexes(lanes.iter()))
         } else if self.context.voter.iter_unreleased().next().is_some() {
             "the fsync of its vote log".to_owned()
-        } else if voters.len() >= committee.get_quorum() {
-            format!("a certificate, after {} {vote_kind} votes", voters.len())
-        } else if !voters.is_empty() {
-            let missing_count = committee.get_quorum() - voters.len();
-            format!("{vote_kind} votes of {missing_count} of validators {}", list_others(voters))
-        } else if let Some(leader) = instance.leader.filter(|_| !instance.is_view_open) {
-            format!("a proposal of validator {leader}")
+        } else if signers.len() >= threshold {
+            format!("a certificate, after {} {name}", signers.len())
+        } else if !signers.is_empty() {
+            format!(
+                "{name} of {} of validators {}",
+                threshold - signers.len(),
+                list_others(signers)
+            )
         } else {
-            "the proposals of an open view".to_owned()
+            format!("a proposal of validator {}", self.instance.get_summary().leader)
         }
     }
 }

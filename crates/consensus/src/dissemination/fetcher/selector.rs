@@ -12,7 +12,7 @@ use crate::{Config, FetchItem};
 
 pub(crate) struct HolderSelector {
     pub leader: Option<ValidatorIndex>,
-    /// B6: whether commits have stopped until a quorum, which may need this validator, has voted.
+    /// Whether commits have stopped until a quorum, which may need this validator, has voted.
     pub is_urgent: bool,
     /// D5: whether catch-up shares the link with the answers.
     pub is_downloading: bool,

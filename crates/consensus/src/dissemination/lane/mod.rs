@@ -115,9 +115,10 @@ impl Lanes {
     pub fn set_role(
         &mut self,
         env: &mut Environment,
-        (leader, proposers): (Option<ValidatorIndex>, ValidatorSet),
+        (leader, proposers): (ValidatorIndex, ValidatorSet),
         is_catching_up: bool,
     ) {
+        let leader = Some(leader);
         (self.leader, env.fetcher.selector.leader) = (leader, leader);
         if is_designated_verifier(env, leader) {
             self.designated_until = env.get_time() + VERIFIER_OVERLAP;
@@ -125,6 +126,11 @@ impl Lanes {
         let previous = std::mem::replace(&mut self.proposers, proposers);
         self.announce_held(env, proposers.difference(previous), Duration::ZERO);
         self.is_catching_up = is_catching_up;
+    }
+
+    /// Sets how many holders make a batch available: q in optimistic mode, and m with header votes (C3).
+    pub fn set_holder_threshold(&mut self, threshold: usize) {
+        self.lanes.iter_mut().for_each(|lane| lane.set_holder_threshold(threshold));
     }
 
     /// F6: after a missed deadline, a leader orders only available batches for a while.
@@ -179,10 +185,6 @@ impl Lanes {
             self.recent.iter_from(first).take_while(move |(other, _)| is_in_slot(other));
         (held.filter_map(|(_, slot)| slot.batch.as_ref()).chain(committed.map(|(_, batch)| batch)))
             .filter(move |batch| batch.get_id() != id)
-    }
-
-    pub fn count_holders(&self, id: &BatchId) -> usize {
-        self.get_slot(id).map_or(0, |slot| slot.holders.len())
     }
 
     /// Drops what `state`, the new committed state, has ordered or made unorderable.

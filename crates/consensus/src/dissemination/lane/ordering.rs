@@ -1,6 +1,5 @@
 //! L2: which batches may follow a cut. Proposers select tips, and voters expand them.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
@@ -13,80 +12,20 @@ use kiravale_types::{
 use super::Lanes;
 use super::slots::{Lane, PendingTip, Slot, Validity};
 use crate::dissemination::Environment;
-use crate::dissemination::peers::select_lowest;
-use crate::policy::{
-    MAX_CHAIN_LENGTH, OMITTED_BATCH_DEADLINE_COUNT, PROCESSING_MARGIN, UNAVAILABLE_BYTES,
-};
+use crate::policy::{MAX_CHAIN_LENGTH, PROCESSING_MARGIN, UNAVAILABLE_BYTES};
 use crate::readiness::{NotReady, Readiness};
 
 impl Lanes {
-    /// B6: selects the tips for which the deadline counts. If `has_open_view_failed`, voters may have
-    /// lacked the time to fetch those, so the lanes share what a link carries in one round trip.
-    pub fn select_available_tips(
-        &self,
-        env: &Environment,
-        parent: &ChainState,
-        has_open_view_failed: bool,
-    ) -> Vec<BatchId> {
-        let fetched_bytes =
-            env.grants.downlink_rate as f64 * env.timing.quorum_round_trip.as_secs_f64();
-        let max_unheld_bytes = match has_open_view_failed {
-            true => MAX_BATCH_BYTES.min(fetched_bytes as usize / self.lanes.len()),
-            false => MAX_BATCH_BYTES,
-        };
-        let select_tip = |owner: ValidatorIndex, max_bytes: usize| {
-            let limits = (max_bytes.min(env.config.lane_quota_bytes), max_unheld_bytes);
-            self.lanes[owner.as_usize()].select_available_tip(env, parent, owner, limits)
-        };
-        let owners = || env.get_committee().iter_validators();
-        let max_bytes = self.compute_lane_limit(
-            env,
-            parent,
-            owners().filter_map(|it| select_tip(it, usize::MAX)),
-        );
-        // A batch above that limit must commit even if every leader's term fails.
-        let age = OMITTED_BATCH_DEADLINE_COUNT * env.timing.commit_timeout;
-        let pending_tips = self.iter_oldest_pending_tips(|id| !parent.cut.is_below(id));
-        let old_tips =
-            pending_tips.filter(|tip| tip.since + age <= env.get_time() && !has_open_view_failed);
-        let old_lanes: ValidatorSet = old_tips.map(|tip| tip.id.owner).collect();
-        let get_limit =
-            |owner| max_bytes.max(MAX_BATCH_BYTES * usize::from(old_lanes.contains(owner)));
-        owners().filter_map(|owner| select_tip(owner, get_limit(owner))).collect()
-    }
-
-    /// B6: returns the most bytes of one lane in an open view's block: those of the (f + 1)-th longest of
-    /// `tips`, or 1/f of a full batch. Every voter of a quorum must fetch and build that block before
-    /// anything commits, so f faulty owners must not determine its length.
-    fn compute_lane_limit(
-        &self,
-        env: &Environment,
-        parent: &ChainState,
-        tips: impl Iterator<Item = BatchId>,
-    ) -> usize {
-        let count_bytes = |tip: BatchId| {
-            let mut byte_count = 0;
-            _ = self.lanes[tip.owner.as_usize()].walk_back(env, parent, &tip, &mut |slot| {
-                byte_count += slot.batch.as_ref().map_or(0, |batch| batch.as_bytes().len());
-            });
-            Reverse(byte_count)
-        };
-        let committee = env.get_committee();
-        let Reverse(byte_count) =
-            select_lowest(tips.map(count_bytes), committee.get_weak_quorum()).unwrap_or_default();
-        byte_count.max(get_min_lane_limit(env))
-    }
-
-    /// O1, F6: selects the batches that a quorum of active voters holds, and a limited amount that
+    /// O1, F6: selects the batches that enough active voters hold, and a limited amount that
     /// voters may lack: any valid batch while a total permits, and else available ones up to one answer
     /// per lane. A late lane gets only the latter, and only once voters have had time to fetch them.
     /// After a missed deadline, a batch counts as held only if every healthy validator has it, as in F5.
     pub fn select_received_tips(&self, env: &Environment, parent: &ChainState) -> Vec<BatchId> {
-        let quorum = env.get_committee().get_quorum();
+        let threshold = self.get_holder_threshold();
         let is_available_only = env.get_time() < self.available_only_until;
-        // Faulty validators that vote and announce make a quorum of holders, and can then stop voting.
+        // Faulty validators that vote and announce complete the holders, and can then stop voting.
         let is_held = |slot: &Slot| {
-            slot.holders.intersection(self.active_voters).len() >= quorum
+            slot.holders.intersection(self.active_voters).len() >= threshold
                 && (!is_available_only
                     || env.peers.get_healthy().difference(slot.holders).is_empty())
         };
@@ -111,15 +50,68 @@ impl Lanes {
             let is_early_permitted =
                 !is_late && !is_available_only && total_bytes < limit.max(UNAVAILABLE_BYTES);
             let is_fetch_permitted = *lane_bytes + byte_count <= MAX_BATCH_BYTES
-                && (!is_late || slot.quorum_reached_at + get_fetch_duration(env) <= env.get_time());
+                && (!is_late || slot.available_at + get_fetch_duration(env) <= env.get_time());
             let is_selected = (slot.is_valid() && is_early_permitted)
-                || (slot.is_available(quorum) && (byte_count == 0 || is_fetch_permitted));
+                || (slot.is_available(threshold) && (byte_count == 0 || is_fetch_permitted));
             if is_selected {
                 *lane_bytes += byte_count;
                 total_bytes += byte_count;
             }
             is_selected
         })
+    }
+
+    /// C9: lowers `tips` to the batches that arrived first, up to the one that reaches `max_bytes`.
+    pub fn limit_tips(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        tips: &[BatchId],
+        max_bytes: usize,
+    ) -> Vec<BatchId> {
+        let mut batches = Vec::new();
+        for tip in tips {
+            let mut arrived_at = Duration::ZERO;
+            batches.extend(self.list_chain(env, parent, tip).into_iter().rev().map(
+                |(batch, time)| {
+                    arrived_at = arrived_at.max(time);
+                    (arrived_at, *batch.get_id(), batch.as_bytes().len())
+                },
+            ));
+        }
+        batches.sort_unstable();
+        let (mut limited_tips, mut total_bytes) = (BTreeMap::new(), 0);
+        for (_, id, byte_count) in batches {
+            if total_bytes < max_bytes {
+                limited_tips.insert(id.owner, id);
+            }
+            total_bytes += byte_count;
+        }
+        limited_tips.into_values().collect()
+    }
+
+    /// Returns the bytes of the batches between the cut of `parent` and `tips`.
+    pub fn count_bytes(&self, env: &Environment, parent: &ChainState, tips: &[BatchId]) -> usize {
+        let batches = tips.iter().flat_map(|tip| self.list_chain(env, parent, tip));
+        batches.map(|(batch, _)| batch.as_bytes().len()).sum()
+    }
+
+    /// Returns the held batches from `tip` back to the cut of `parent`, each with its arrival time.
+    fn list_chain(
+        &self,
+        env: &Environment,
+        parent: &ChainState,
+        tip: &BatchId,
+    ) -> Vec<(&Batch, Duration)> {
+        let mut batches = Vec::new();
+        _ = self.lanes[tip.owner.as_usize()].walk_back(env, parent, tip, &mut |slot| {
+            batches.extend(slot.batch.as_ref().map(|batch| (batch, slot.updated_at)));
+        });
+        batches
+    }
+
+    fn get_holder_threshold(&self) -> usize {
+        self.lanes[0].holder_threshold
     }
 
     /// F6: takes the validators that have voted for the recent blocks, and finds the late lanes.
@@ -131,7 +123,7 @@ impl Lanes {
         for owner in reports.flat_map(|report| report.fetched_lanes.intersection(owners).iter()) {
             receiver_counts[owner.as_usize()] -= 1;
         }
-        let required_count = env.get_committee().get_quorum().min(active_voters.len());
+        let required_count = self.get_holder_threshold().min(active_voters.len());
         self.late_lanes = owners
             .iter()
             .filter(|owner| receiver_counts[owner.as_usize()] < required_count)
@@ -248,35 +240,6 @@ impl Lanes {
         self.iter_oldest_pending_tips(is_ordered).map(|tip| tip.since).min()
     }
 
-    /// B6: counts the lanes that have none of a block's `tips`, although a batch beyond its `cut` was
-    /// pending at `time`.
-    pub fn count_omitted_lanes(&self, cut: &Cut, tips: &[BatchId], time: Duration) -> usize {
-        let has_tip = |owner| tips.iter().any(|tip| tip.owner == owner);
-        let pending_tips = self.iter_oldest_pending_tips(|id| !cut.is_below(id));
-        pending_tips.filter(|tip| tip.since <= time && !has_tip(tip.id.owner)).count()
-    }
-
-    /// B6: returns whether `cut`, of a block on `parent`, lacks a batch of `owners` that was pending at
-    /// `time`. It counts only what [`Lanes::select_available_tips`] selects at the lowest limit per lane.
-    pub fn is_pending_batch_omitted(
-        &self,
-        env: &Environment,
-        (parent, cut): (&ChainState, &Cut),
-        owners: ValidatorSet,
-        time: Duration,
-    ) -> bool {
-        let max_bytes = get_min_lane_limit(env).min(env.config.lane_quota_bytes);
-        let select_required_tip = |owner: ValidatorIndex| {
-            let lane = &self.lanes[owner.as_usize()];
-            let last_id = lane.pending_tips.iter().take_while(|tip| tip.since <= time).last()?.id;
-            lane.select_tip(parent, owner, (max_bytes, MAX_CHAIN_LENGTH), |slot| {
-                slot.is_available(env.get_committee().get_quorum())
-                    && slot.batch.as_ref().is_some_and(|batch| *batch.get_id() <= last_id)
-            })
-        };
-        owners.iter().filter_map(select_required_tip).any(|tip| cut.is_below(&tip))
-    }
-
     /// Iterates over each lane's first pending tip for which `is_ordered` is false.
     fn iter_oldest_pending_tips(
         &self,
@@ -301,12 +264,7 @@ impl Lanes {
                     lane.pending_tips.pop_front();
                 }
             }
-            let tip = lane.select_available_tip(
-                env,
-                committed,
-                owner,
-                (env.config.lane_quota_bytes, MAX_BATCH_BYTES),
-            );
+            let tip = lane.select_available_tip(env, committed, owner);
             let tip =
                 tip.filter(|&id| lane.pending_tips.back().is_none_or(|newest| newest.id < id));
             let since = env.get_time()
@@ -333,11 +291,6 @@ impl Lanes {
             })
             .collect()
     }
-}
-
-/// B6: returns how many bytes of each lane an open view's block can always hold.
-fn get_min_lane_limit(env: &Environment) -> usize {
-    MAX_BATCH_BYTES / env.get_committee().get_fault_limit()
 }
 
 /// F6: returns how long voters get to fetch an available batch of a late lane before it is ordered.
@@ -389,22 +342,21 @@ impl Lane {
         }
     }
 
-    /// F5: returns the highest available tip with at most `max_unheld_bytes`, or one batch, that healthy
-    /// validators lack.
+    /// F5: returns the highest available tip with at most one full batch's bytes that healthy validators lack.
     fn select_available_tip(
         &self,
         env: &Environment,
         parent: &ChainState,
         owner: ValidatorIndex,
-        (max_bytes, max_unheld_bytes): (usize, usize),
     ) -> Option<BatchId> {
-        let (quorum, mut unheld_bytes) = (env.get_committee().get_quorum(), 0);
-        self.select_tip(parent, owner, (max_bytes, MAX_CHAIN_LENGTH), |slot| {
+        let mut unheld_bytes = 0;
+        self.select_tip(parent, owner, (env.config.lane_quota_bytes, MAX_CHAIN_LENGTH), |slot| {
+            let is_available = slot.is_available(self.holder_threshold);
             let is_unheld = !env.peers.get_healthy().difference(slot.holders).is_empty();
-            let batch = slot.batch.as_ref().filter(|_| is_unheld && slot.is_available(quorum));
+            let batch = slot.batch.as_ref().filter(|_| is_unheld && is_available);
             let byte_count = batch.map_or(0, |batch| batch.as_bytes().len());
             unheld_bytes += byte_count;
-            slot.is_available(quorum) && unheld_bytes <= max_unheld_bytes.max(byte_count)
+            is_available && unheld_bytes <= MAX_BATCH_BYTES.max(byte_count)
         })
     }
 
@@ -444,67 +396,4 @@ impl Lane {
 fn is_incarnation_permitted(parent: &ChainState, id: &BatchId) -> bool {
     let rejoin = parent.validators[id.owner.as_usize()].rejoin;
     id.incarnation.rejoin_position <= rejoin.map(|rejoin| rejoin.position)
-}
-
-#[cfg(test)]
-mod tests {
-    use kiravale_types::fixtures::TestConsortium;
-    use kiravale_types::limits::DEFAULT_LANE_QUOTA_BYTES;
-    use kiravale_types::{BatchHeader, Timestamp};
-
-    use super::*;
-    use crate::{Config, Heartbeat, Now, Parameters};
-
-    /// A link of 4 Mbit/s carries 30,000 bytes per lane in a round trip, and validator 3 holds no batch.
-    #[test]
-    fn proposal_after_a_failed_open_view_can_be_fetched_in_one_round_trip() {
-        for (payload_bytes, expected_sequence) in [(9000, 2), (40_000, 0)] {
-            let consortium = TestConsortium::new(4, 1);
-            let config = Config {
-                parameters: Parameters {
-                    uplink_mbit_s: 4.try_into().ok(),
-                    ..Parameters::default()
-                },
-                start_nonce: [1; 16],
-                own_index: ValidatorIndex(0),
-                key: consortium.validator_keys[0].clone().into(),
-                committee: consortium.committee.clone(),
-                lane_quota_bytes: DEFAULT_LANE_QUOTA_BYTES as usize,
-            };
-            let genesis = ChainState::new_genesis(&consortium.committee);
-            let mut lanes = Lanes::new(&config, genesis.cut.clone());
-            let env = &mut Environment::new(
-                config,
-                Now { monotonic: Duration::ZERO, wall: Timestamp(1) },
-            );
-            let zeros = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
-            for peer in (1..4).map(ValidatorIndex) {
-                let heartbeat = Heartbeat { is_voting: true, ..zeros };
-                env.peers.set_heard(peer, Duration::ZERO);
-                env.peers.record_heartbeat(peer, heartbeat, Duration::ZERO, Duration::ZERO);
-            }
-            env.peers.refresh_liveness(Duration::ZERO, Duration::ZERO);
-            let content = TestConsortium::build_content(0, &vec![0; payload_bytes]);
-            let (requests, mut parent) = ([consortium.sign_request(0, &content)], Digest::ZERO);
-            for sequence in 0..10 {
-                let header = BatchHeader {
-                    owner: env.config.get_member_id(),
-                    incarnation: Incarnation { rejoin_position: None, start_counter: 1 },
-                    sequence,
-                    parent,
-                    clearance_head: Digest::ZERO,
-                };
-                let batch = env.config.sign_batch(header, &requests);
-                let id = *batch.get_id();
-                parent = id.digest;
-                lanes.insert_own_batch(env, batch);
-                for holder in [1, 2].map(ValidatorIndex) {
-                    lanes.lanes[0].add_holder(env, id, holder, true);
-                }
-            }
-            let [first, second] =
-                [false, true].map(|it| lanes.select_available_tips(env, &genesis, it));
-            assert_eq!((first[0].sequence, second[0].sequence), (9, expected_sequence));
-        }
-    }
 }

@@ -13,8 +13,8 @@ use super::{Lanes, get_window_bytes};
 use crate::dissemination::Environment;
 use crate::dissemination::flow::{compute_batch_cost, compute_cost};
 use crate::policy::{
-    BATCH_SEND_DURATION, EMPTY_BATCH_INTERVAL, MIN_FULL_BATCH_BYTES, QUEUE_DURATION, SEND_BURST,
-    WINDOW_BATCH_COUNT,
+    BATCH_SEND_DURATION, EMPTY_BATCH_INTERVAL, MAX_UNCOMMITTED_DEADLINES, MIN_FULL_BATCH_BYTES,
+    QUEUE_DURATION, SEND_BURST, WINDOW_BATCH_COUNT,
 };
 use crate::reindexing::IndexMap;
 use crate::{Action, RefusalReason};
@@ -26,9 +26,11 @@ pub(crate) struct OwnLane {
     last_batch_at: Option<Duration>,
     queue: VecDeque<Request>,
     queued_bytes: usize,
-    /// Each uncommitted batch and its request bytes, which add up to `sent_bytes`.
-    uncommitted: VecDeque<(BatchId, usize)>,
+    /// Each uncommitted batch, its request bytes, which add up to `sent_bytes`, and when it was sent.
+    uncommitted: VecDeque<(BatchId, usize, Duration)>,
     sent_bytes: usize,
+    /// C9: what the lane may still send while its commits are late: half of what they have committed.
+    late_credit_bytes: usize,
     rate: TokenBucket,
     pub send_window: SendWindow,
     /// The last [`crate::Event::Demand`].
@@ -49,6 +51,7 @@ impl OwnLane {
             queued_bytes: 0,
             uncommitted: VecDeque::new(),
             sent_bytes: 0,
+            late_credit_bytes: 0,
             rate: TokenBucket::new(env.grants.send_rate, SEND_BURST),
             send_window: SendWindow::new(env),
             declared_demand: 0,
@@ -134,13 +137,15 @@ impl OwnLane {
         self.is_empty_batch_requested = true;
     }
 
-    pub fn handle_commit(&mut self, state: &ChainState) {
+    pub fn handle_commit(&mut self, env: &Environment, state: &ChainState) {
         self.send_window.handle_commit(&state.cut);
-        while let Some((_, request_bytes)) =
-            self.uncommitted.pop_front_if(|(id, _)| !state.cut.is_below(id))
+        while let Some((_, request_bytes, _)) =
+            self.uncommitted.pop_front_if(|(id, ..)| !state.cut.is_below(id))
         {
             self.sent_bytes -= request_bytes;
+            self.late_credit_bytes += request_bytes / 2;
         }
+        self.late_credit_bytes *= usize::from(self.are_commits_late(env));
     }
 
     /// Signs the next batch if it is due.
@@ -164,10 +169,17 @@ impl OwnLane {
         })
     }
 
-    /// The window closes only while commits have stopped, and then limits the memory of all peers.
+    /// L5, C9: the window closes only while commits are late. It limits the memory of all peers, and the
+    /// backlog that a stall leaves inside the cluster.
     fn is_window_open(&self, env: &Environment) -> bool {
         self.sent_bytes <= get_window_bytes(&env.config)
             && self.uncommitted.len() < WINDOW_BATCH_COUNT
+            && (self.late_credit_bytes > 0 || !self.are_commits_late(env))
+    }
+
+    fn are_commits_late(&self, env: &Environment) -> bool {
+        let max_age = env.timing.commit_timeout.mul_f64(MAX_UNCOMMITTED_DEADLINES);
+        self.uncommitted.front().is_some_and(|&(.., sent_at)| sent_at + max_age <= env.get_time())
     }
 
     fn compute_granted_bytes(&self, duration: Duration) -> usize {
@@ -215,7 +227,8 @@ impl OwnLane {
         self.is_empty_batch_requested = false;
         self.queued_bytes -= request_bytes;
         self.sent_bytes += request_bytes;
-        self.uncommitted.push_back((*batch.get_id(), request_bytes));
+        self.uncommitted.push_back((*batch.get_id(), request_bytes, now));
+        self.late_credit_bytes = self.late_credit_bytes.saturating_sub(request_bytes);
         batch
     }
 
@@ -225,10 +238,10 @@ impl OwnLane {
         let own_index = env.config.own_index;
         if by_key.find_previous_index(own_index).is_some() {
             self.last_batch.iter_mut().for_each(|id| id.owner = own_index);
-            self.uncommitted.iter_mut().for_each(|(id, _)| id.owner = own_index);
+            self.uncommitted.iter_mut().for_each(|(id, ..)| id.owner = own_index);
             return self.send_window.reindex(own_index, by_key);
         }
-        for batch in self.uncommitted.drain(..).rev().filter_map(|(id, _)| lanes.get_batch(&id)) {
+        for batch in self.uncommitted.drain(..).rev().filter_map(|(id, ..)| lanes.get_batch(&id)) {
             env.count_branch("batch_signed_again");
             batch.get_requests().iter().rev().for_each(|it| self.queue.push_front(it.clone()));
         }

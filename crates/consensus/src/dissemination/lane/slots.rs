@@ -31,6 +31,8 @@ pub(super) struct Lane {
     pub fetched_until: Duration,
     /// The last tip that a proposal named.
     pub needed_tip: Option<BatchId>,
+    /// How many holders make a batch available.
+    pub holder_threshold: usize,
     /// F3: what the owner may still send.
     rate: TokenBucket,
     /// F6: what proposals may still add to a full reserve.
@@ -60,8 +62,8 @@ pub(super) struct Slot {
     pub validity: Validity,
     /// When the batch arrived, or before that, when it was first announced.
     pub updated_at: Duration,
-    /// When `holders` became a quorum.
-    pub quorum_reached_at: Duration,
+    /// When `holders` reached [`Lane::holder_threshold`].
+    pub available_at: Duration,
     /// When a proposal last waited for the held batch.
     pub needed_at: Option<Duration>,
     /// Whether this validator has started to build a block that holds the batch.
@@ -96,19 +98,23 @@ impl Slot {
         self.validity == Validity::Valid
     }
 
-    /// Returns whether the batch is valid and a quorum holds it.
-    pub fn is_available(&self, quorum: usize) -> bool {
-        self.is_valid() && self.holders.len() >= quorum
+    /// Returns whether the batch is valid and has `threshold` holders.
+    pub fn is_available(&self, threshold: usize) -> bool {
+        self.is_valid() && self.holders.len() >= threshold
     }
 
-    /// Returns whether `holder` completes a quorum.
-    fn insert_holder(&mut self, env: &Environment, holder: ValidatorIndex) -> bool {
-        let is_quorum =
-            self.holders.insert(holder) && self.holders.len() == env.get_committee().get_quorum();
-        if is_quorum {
-            self.quorum_reached_at = env.get_time();
+    /// Returns whether `holder` completes `threshold` holders.
+    fn insert_holder(
+        &mut self,
+        env: &Environment,
+        holder: ValidatorIndex,
+        threshold: usize,
+    ) -> bool {
+        let is_complete = self.holders.insert(holder) && self.holders.len() == threshold;
+        if is_complete {
+            self.available_at = env.get_time();
         }
-        is_quorum
+        is_complete
     }
 }
 
@@ -121,6 +127,7 @@ impl Lane {
             is_pruned: false,
             fetched_until: Duration::ZERO,
             needed_tip: None,
+            holder_threshold: config.committee.get_quorum(),
             rate: TokenBucket::new(0, RECEIVE_BURST),
             excess_rate: TokenBucket::new(2 * MAX_BATCH_BYTES as u64, EVICTION_AGE),
             held_count: 0,
@@ -130,13 +137,22 @@ impl Lane {
         }
     }
 
+    /// A batch that a majority holds may not be available to a sequencer.
+    pub fn set_holder_threshold(&mut self, threshold: usize) {
+        let previous = std::mem::replace(&mut self.holder_threshold, threshold);
+        self.has_changed |= previous != threshold;
+        if previous < threshold {
+            self.pending_tips.clear();
+        }
+    }
+
     /// Half a window beyond the owner's leaves room for a validator that commits later.
     pub fn has_room(&self) -> bool {
         self.is_below_windows(1.5)
     }
 
     /// Returns whether the lane takes `batch`, which a proposal needs, although it has no room. Failed
-    /// blocks can fill the reserve until the next commit, so an open view's proposal may exceed it.
+    /// blocks can fill the reserve until the next commit, so the next proposal may exceed it.
     pub fn try_use_reserve(&mut self, env: &Environment, batch: &Batch) -> bool {
         let cost = batch.as_bytes().len().max(MAX_BATCH_BYTES / MAX_CHAIN_LENGTH);
         self.is_below_windows(2.0) || self.excess_rate.try_take_tokens(cost, env.get_time())
@@ -222,7 +238,7 @@ impl Lane {
         self.held_bytes += batch.as_bytes().len();
         self.has_changed = true;
         slot.batch = Some(batch);
-        slot.insert_holder(env, env.config.own_index);
+        slot.insert_holder(env, env.config.own_index, self.holder_threshold);
         slot.updated_at = env.get_time();
         true
     }
@@ -244,7 +260,7 @@ impl Lane {
             *missing_count += 1;
             Slot { announcer: Some(holder), updated_at: env.get_time(), ..Slot::default() }
         });
-        self.has_changed |= slot.insert_holder(env, holder);
+        self.has_changed |= slot.insert_holder(env, holder, self.holder_threshold);
         if is_verified
             && slot.verifiers.insert(holder)
             && slot.verifiers.len() == weak_quorum
@@ -363,7 +379,7 @@ impl Lane {
                 self.held_count += 1;
                 self.held_bytes += batch.as_bytes().len();
                 (slot.batch, slot.is_ordered) = (Some(batch), false);
-                slot.insert_holder(env, env.config.own_index);
+                slot.insert_holder(env, env.config.own_index, self.holder_threshold);
                 unverified_ids.extend(is_unverified.then_some(id));
             }
             if is_unverified {

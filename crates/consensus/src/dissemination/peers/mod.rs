@@ -65,12 +65,12 @@ struct Peer {
     lag: Duration,
     /// When a heartbeat last showed a higher height than the one before.
     advanced_at: Duration,
-    /// The highest known block that it has voted for.
+    /// The highest known block that it has accepted or attested.
     voted_height: Height,
     round_trips: RoundTrips,
     faulty_until: Duration,
-    /// [`Heartbeat::successor`] of its last heartbeat as a voter, so it lasts through its restart.
-    successor: Option<ValidatorIndex>,
+    /// [`Heartbeat::is_stopping`] of its last heartbeat as a voter, so it lasts through its restart.
+    is_stopping: bool,
 }
 
 impl Peers {
@@ -132,13 +132,9 @@ impl Peers {
         lag: Duration,
         now: Duration,
     ) {
-        let successor = heartbeat.successor.filter(|it| it.as_usize() < self.peers.len());
         let peer = &mut self.peers[from.as_usize()];
-        // A successor that outlasted `is_behind` would count as a planned stop (A4).
-        let was_behind = peer.heartbeat.is_some_and(|(previous, _)| previous.is_behind);
-        if heartbeat.is_voting || if heartbeat.is_behind { successor.is_some() } else { was_behind }
-        {
-            peer.successor = successor;
+        if heartbeat.is_voting {
+            peer.is_stopping = heartbeat.is_stopping;
         }
         let previous = peer.heartbeat.replace((heartbeat, now));
         if previous.is_none_or(|(previous, _)| previous.height < heartbeat.height) {
@@ -342,11 +338,6 @@ impl Peers {
         self.peers.len() - old_arrivals.count() < self.quorum
     }
 
-    /// Returns whether a quorum has been alive for so long that a stalled peer is not a fault of the own links.
-    pub fn has_stable_quorum(&self) -> bool {
-        self.quorum_since.is_some_and(|it| it + self.parameters.stall_timeout <= self.refreshed_at)
-    }
-
     pub fn get_quorum_since(&self) -> Option<Duration> {
         self.quorum_since
     }
@@ -410,18 +401,13 @@ impl Peers {
         self.get_lag(peer).max(self.refreshed_at.saturating_sub(self.get_silence_start(peer)))
     }
 
-    /// A4: returns the validator that leads instead of `peer`, if that is about to stop or is behind.
-    pub fn get_successor(&self, peer: ValidatorIndex) -> Option<ValidatorIndex> {
-        self.peers[peer.as_usize()].successor
+    /// A4: returns whether `validator` has announced a planned stop, and has not voted since.
+    pub fn is_stopping(&self, validator: ValidatorIndex) -> bool {
+        self.peers[validator.as_usize()].is_stopping
     }
 
-    /// A4: iterates over `leader` and its chain of successors. Faulty peers can make that a cycle.
-    pub fn iter_succession(&self, leader: ValidatorIndex) -> impl Iterator<Item = ValidatorIndex> {
-        std::iter::successors(Some(leader), |&it| self.get_successor(it)).take(self.peers.len())
-    }
-
-    pub fn set_own_successor(&mut self, successor: Option<ValidatorIndex>) {
-        self.peers[self.own_index.as_usize()].successor = successor;
+    pub fn set_own_stop(&mut self) {
+        self.peers[self.own_index.as_usize()].is_stopping = true;
     }
 
     pub fn set_retiring(&mut self, retiring: ValidatorSet) {
@@ -433,9 +419,9 @@ impl Peers {
         self.retiring.contains(peer) || self.retiring.contains(self.own_index)
     }
 
-    /// Returns whether the links of `peer` close at a due seal, or it has a successor.
+    /// Returns whether the links of `peer` close at a due seal, or it is stopping or behind.
     pub fn is_leaving(&self, peer: ValidatorIndex) -> bool {
-        self.retiring.contains(peer) || self.get_successor(peer).is_some()
+        self.retiring.contains(peer) || self.is_stopping(peer) || self.is_behind(peer)
     }
 
     /// G4: of a retired key, only this validator's own measurements of its member's link stay.
@@ -451,7 +437,6 @@ impl Peers {
                 *peer = Peer { heard_at, round_trips, ..Peer::default() };
             }
             peer.heartbeat.iter_mut().for_each(|(heartbeat, _)| heartbeat.reindex(by_key));
-            peer.successor = peer.successor.and_then(|successor| by_key.map_index(successor));
             by_member.move_values(&mut peer.round_trips.reported_ms, || {
                 DEFAULT_ROUND_TRIP.as_millis() as u16
             });

@@ -13,8 +13,8 @@ use crate::policy::{
     BLOCK_CONTROL_BYTES, BLOCK_UPLINK_FRACTION, DEFAULT_ROUND_TRIP, LINK_PACING_DURATION,
     MAX_LINK_INTERVAL, MAX_PACING_INTERVAL, MAX_ROUND_TRIP, NORMAL_QUEUEING_DELAY,
     NORMAL_ROUND_TRIP, NORMAL_SYNC_DURATION, PACING_GAIN, SATURATED_PACING_GAIN,
-    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, STEP_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
-    UNLOADED_ROUND_TRIP_SAMPLE_COUNT,
+    SATURATED_QUEUEING_DELAY, SLOW_DISK_MARGIN, SYNCS_PER_COMMIT, TARGET_BACKLOG,
+    UNLOADED_ROUND_TRIP_SAMPLE_COUNT, VOTER_MARGIN,
 };
 
 pub(crate) struct Timing {
@@ -78,10 +78,11 @@ impl Timing {
         self.quorum_sync_duration.saturating_sub(NORMAL_SYNC_DURATION)
     }
 
-    /// F5: returns what BFT mode adds to `commit_timeout`. Work can also wait for the syncs of the leader's
-    /// previous view or of the abort histories, and each sync for the running one.
-    pub fn get_bft_delay(&self) -> Duration {
-        SYNCS_PER_COMMIT * self.get_sync_delay()
+    /// C10: returns the deadline of BFT mode. Work can also wait for the syncs of the leader's previous view
+    /// or of the abort histories, each sync for the running one, and for the builds of the leader and a voter.
+    pub fn get_bft_timeout(&self) -> Duration {
+        self.commit_timeout.max(3 * self.common_round_trip)
+            + SYNCS_PER_COMMIT * self.get_vote_delay()
     }
 
     /// A1, S5: returns whether a sequencer with `sync_duration` would be slower than BFT mode.
@@ -151,7 +152,7 @@ impl Timing {
         });
         if let Some((current, unloaded)) = current.zip(unloaded) {
             self.quorum_round_trip = current;
-            // F5: no leader could meet a shorter deadline, so it would only add draws to a congestion.
+            // F5: no leader could meet a shorter deadline, so it would only add failed terms to a congestion.
             self.commit_timeout = parameters.progress_timeout.max(4 * unloaded).max(3 * current)
                 + SYNCS_PER_COMMIT * self.get_sync_delay();
         }
@@ -205,7 +206,7 @@ fn find_uncovered_excess(excesses: &[[Duration; 3]], quorum: usize) -> Option<Du
     let select_component =
         |index: usize| select_lowest(excesses.iter().map(|it| it[index]), quorum);
     // A vote waits for the running sync and then for its own, so an excess counts twice.
-    let covered_excess = (0..3).map(select_component).sum::<Option<Duration>>()? + STEP_MARGIN / 2;
+    let covered_excess = (0..3).map(select_component).sum::<Option<Duration>>()? + VOTER_MARGIN;
     select_lowest(excesses.iter().map(|it| it.iter().sum()), quorum)
         .filter(|&it| it > covered_excess)
 }

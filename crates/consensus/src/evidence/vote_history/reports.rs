@@ -93,7 +93,7 @@ impl VoteHistory {
         let mut budget_used_until = self.budget_used_until.remove(&from).unwrap_or_default();
         for &ReportedVote { vote, signers } in report {
             let signers = signers.difference(self.accused);
-            for kind in vote.kind.get_excluded_kind().into_iter().chain([vote.kind]) {
+            for kind in vote.kind.iter_conflicting_kinds() {
                 let Some(votes) = self.open_slot(env, (vote.epoch, vote.round, kind)) else {
                     continue;
                 };
@@ -123,7 +123,7 @@ impl VoteHistory {
             || self.slots.get(&(epoch, round, VoteKind::Notarize))?.notarized_head;
         match kind {
             VoteKind::Accept | VoteKind::Commit => chain.get_recent_head(Height(round)),
-            VoteKind::Notarize | VoteKind::Finalize => get_notarized_head(),
+            VoteKind::Notarize | VoteKind::Header | VoteKind::Finalize => get_notarized_head(),
             // Several proposals can name one head, so only a leader's block on the previous view counts.
             VoteKind::Propose => {
                 let parent_view = View(round.checked_sub(1)?);

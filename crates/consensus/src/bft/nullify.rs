@@ -1,0 +1,133 @@
+//! B3, C10: when this validator gives up a term. A local opinion can only make that earlier.
+
+use std::time::Duration;
+
+use kiravale_types::VoteKind;
+
+use super::Bft;
+use crate::instance::Context;
+
+impl Bft {
+    pub(super) fn poll_nullify(&mut self, context: &mut Context) {
+        if context.voter.can_cast(VoteKind::Nullify, self.epoch, self.current.view.0)
+            && let Some(reason) = self.find_nullify_reason(context)
+        {
+            context.env.count_branch(reason);
+            context.voter.vote_nullify(&mut context.env, self.epoch, self.current.view);
+        }
+    }
+
+    /// Returns the name of the first reason to give up the term.
+    fn find_nullify_reason(&mut self, context: &mut Context) -> Option<&'static str> {
+        if !self.has_remaining_quorum(context) {
+            return Some("nullify_joined");
+        }
+        if let Some(reason) = self.find_leader_failure(context) {
+            return Some(reason);
+        }
+        // D4: the quorum may need this validator, which can vote notarize only in the next term.
+        let is_excluded = self.get_last_notarize_vote(context).is_none()
+            && !context.voter.can_cast(VoteKind::Notarize, self.epoch, self.current.view.0);
+        if is_excluded && self.current.pending_since.is_some() && !self.has_given_up(context) {
+            return Some("nullify_after_rejoin");
+        }
+        let deadline = self.compute_deadline(context)?;
+        context.env.is_due(deadline).then(|| {
+            context.lanes.handle_missed_deadline(&context.env);
+            "nullify_timeout"
+        })
+    }
+
+    /// Returns whether the validators that have not given up can still finalize in this term.
+    fn has_remaining_quorum(&self, Context { env, .. }: &Context) -> bool {
+        let reachable = match env.peers.has_quorum() {
+            true => env.peers.get_alive(),
+            false => env.get_committee().iter_validators().collect(),
+        };
+        let nullify_voters = self.certificates.get_nullify_voters(self.current.view);
+        reachable.difference(nullify_voters).len() >= env.get_committee().get_quorum()
+    }
+
+    /// A leader that has resigned or is silent still completes the views that it has proposed.
+    fn find_leader_failure(&self, context: &Context) -> Option<&'static str> {
+        let Context { env, lanes, chain, .. } = context;
+        let (view, leader, committed) =
+            (self.current.view, self.term.leader, chain.get_committed());
+        let has_work = self.current.pending_since.is_some() || lanes.has_uncommitted_batch();
+        let excluded = committed.get_flagged().union(committed.registry.get_suspended());
+        let is_proposing = leader == env.config.own_index
+            && context.voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose);
+        let has_resigned = self.certificates.get_nullify_voters(view).contains(leader)
+            && self.get_last_notarize_vote(context).is_none();
+        if has_resigned && !self.is_leader_uncertain(context) {
+            Some("nullify_leader_resigned")
+        } else if !has_work {
+            None
+        } else if self.proposals.is_rejected(view, leader) {
+            Some("nullify_proposal_rejected")
+        } else if self.is_leader_uncertain(context) {
+            None
+        } else if excluded.contains(leader) {
+            Some("nullify_leader_excluded")
+        } else if is_proposing || self.select_proposal(context, view).is_some() {
+            None
+        } else if env.peers.is_stopping(leader) || env.peers.is_behind(leader) {
+            Some("nullify_leader_resigned")
+        } else {
+            let is_silent = env.peers.has_quorum() && !env.peers.get_healthy().contains(leader);
+            is_silent.then_some("nullify_leader_silent")
+        }
+    }
+
+    /// Returns when the oldest pending work is overdue. No time before the term or without a quorum counts.
+    fn compute_deadline(&mut self, context: &Context) -> Option<Duration> {
+        let (env, view) = (&context.env, self.current.view);
+        let batch_since = self.update_batch_age(context);
+        let pending_since = self.current.pending_since?;
+        let start = self.term.entered_at.max(env.peers.get_quorum_since()?);
+        let has_voted = self.get_last_notarize_vote(context).is_some();
+        let timeout = self.backoff.get_timeout(env, has_voted);
+        let proposal = self.select_proposal(context, view);
+        let proposed_at = proposal.and_then(|it| self.proposals.get_arrival(view, it.vote.signer));
+        // Everyone has prepared the parent meanwhile, and the proposal is the first of four steps.
+        let is_proposal_due = proposal.is_none()
+            && self.term.follows_failure
+            && view == self.terms.get_first_view(view)
+            && !self.backoff.has_excess_failures(env);
+        if is_proposal_due {
+            return Some(pending_since.max(start) + timeout / 2 + env.timing.get_vote_delay());
+        }
+        let times =
+            [proposed_at, self.unfinalized_since, self.get_seal_since(context), batch_since];
+        Some(times.into_iter().flatten().fold(pending_since, Duration::min).max(start) + timeout)
+    }
+
+    /// Returns the time from which the oldest batch that a majority holds and no notarized block orders
+    /// counts. A leader may inherit a backlog, and must only keep it from growing by a deadline.
+    ///
+    /// A validator whose builds trail the notarizations does not know what they order.
+    fn update_batch_age(&mut self, context: &Context) -> Option<Duration> {
+        let Context { env, lanes, .. } = context;
+        if !env.peers.has_quorum() {
+            self.term.min_batch_age = Duration::MAX;
+            return None;
+        }
+        let since = lanes.get_oldest_pending_time(&self.get_notarized_state(context)?.cut);
+        let age = since.map_or(Duration::ZERO, |since| env.get_time().saturating_sub(since));
+        self.term.min_batch_age = self.term.min_batch_age.min(age);
+        Some(since? + self.term.min_batch_age)
+    }
+
+    /// S3: returns since when a seal has been due that the leader has not proposed.
+    fn get_seal_since(&self, context: &Context) -> Option<Duration> {
+        let voted = self.get_last_notarize_vote(context).map(|vote| vote.digest);
+        let state = match voted {
+            Some(head) => context.chain.tree.get_state(&head),
+            None => self.get_notarized_state(context),
+        };
+        context
+            .switch_policy
+            .get_seal_due_since()
+            .filter(|_| state.is_some_and(|it| it.epoch == self.epoch))
+    }
+}
