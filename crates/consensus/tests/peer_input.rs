@@ -329,7 +329,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         quorum_round_trip_us: values[13] as u32,
         sync_duration_ms: values[19] as u32,
         build_duration_ms: values[22] as u32,
-        successor: (values[31] % 8).checked_sub(1).map(|index| ValidatorIndex(index as u16)),
+        is_stopping: values[31] % 8 > 0,
         can_seal: values[22] % 2 == 1,
         needs_all_votes: values[22] % 3 == 1,
         is_link_quiet: values[22] % 5 == 1,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kiravale_consensus::{Behavior, Message, TermLength, get_leader_order};
+use kiravale_consensus::{Behavior, Message, TermLength};
 use kiravale_ledger::DiskFaults;
 use kiravale_simulator::{LinkFaults, Packet, Settings};
 use kiravale_types::VoteKind::{Accept, Finalize, Notarize, Nullify, Propose};
@@ -158,9 +158,8 @@ fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_lim
         31,
         |settings| settings.parameters.pin_bft_mode = true,
         |script| {
-            let order = get_leader_order(&script.get_consortium().committee, Epoch(0));
-            let order: Vec<_> = order.into_iter().map(|validator| validator.as_usize()).collect();
-            let (byzantine, honest) = (&order[1..=10], &order[11..]);
+            let order = script.list_leader_order(Epoch(0));
+            let (byzantine, honest) = (&order[..10], &order[11..]);
             assert_eq!(
                 script.read_status(0).leader.map(|leader| leader.as_usize()),
                 Some(byzantine[0])

@@ -89,13 +89,13 @@ fn validator_without_a_quorum_stops_at_once() {
     });
 }
 
-/// Drops every packet of the faulty `leader` but its heartbeats, which name `get_successor(recipient)` after
-/// `stop_delay_ms`. It requires that a request commits within [`COMMIT_RESUME_TIMEOUT`].
+/// Drops every packet of the faulty `leader` but its heartbeats, which announce a stop to the voters for
+/// which `is_told` holds after `stop_delay_ms`. It requires that a request commits within [`COMMIT_RESUME_TIMEOUT`].
 fn commit_despite_false_stop(
     script: &mut Script,
     leader: NodeId,
     stop_delay_ms: u64,
-    get_successor: impl Fn(NodeId) -> NodeId,
+    is_told: impl Fn(NodeId) -> bool,
 ) -> Outcome {
     let heartbeats = Rc::new(RefCell::new(Vec::new()));
     let intercepted = heartbeats.clone();
@@ -111,9 +111,8 @@ fn commit_despite_false_stop(
     let key = script.submit_new_request(ingress).get_key();
     for elapsed_ms in 0..COMMIT_RESUME_TIMEOUT.as_millis() as u64 {
         for (voter, heartbeat) in heartbeats.take() {
-            let successor =
-                (elapsed_ms >= stop_delay_ms).then(|| ValidatorIndex(get_successor(voter) as u16));
-            let message = Message::Heartbeat(Heartbeat { successor, ..heartbeat });
+            let is_stopping = elapsed_ms >= stop_delay_ms && is_told(voter);
+            let message = Message::Heartbeat(Heartbeat { is_stopping, ..heartbeat });
             script.inject_message(leader, &[voter], message);
         }
         script.run_for_ms(1)?;
@@ -124,27 +123,29 @@ fn commit_despite_false_stop(
     Err(Violation::Timeout("the request commits".to_owned()))
 }
 
-/// K490, B6: if each voter passed over the successor that it followed, no proposal would get a quorum.
+/// K490: the leader announces its stop to all voters, to two of them, or to one.
 #[test]
-fn conflicting_successors_do_not_split_the_open_view() {
-    run_bft(|script| {
-        let leader = script.assign_roles()[3];
-        let get_successor = |voter| (voter + 1 + usize::from((voter + 1) % 4 == leader)) % 4;
-        commit_despite_false_stop(script, leader, 0, get_successor)?;
-        assert!(script.count_branch("leader_succeeded") >= 3);
-        let view = script.read_status((leader + 1) % 4).view;
-        assert_eq!(TermLength::DEFAULT.get_term(view), 2);
-        Ok(())
-    });
+fn conflicting_stop_announcements_cost_one_term() {
+    for told_count in 1..=3 {
+        run_bft(|script| {
+            let leader = script.assign_roles()[3];
+            let is_told = |voter| (voter + 4 - leader) % 4 <= told_count;
+            commit_despite_false_stop(script, leader, 0, is_told)?;
+            assert!(script.count_branch("nullify_leader_resigned") >= told_count as u64);
+            let view = script.read_status((leader + 1) % 4).view;
+            assert_eq!(TermLength::DEFAULT.get_term(view), 2);
+            Ok(())
+        });
+    }
 }
 
-/// H4: the sequencer proposes nothing, names itself as its successor, and then proposes no handover.
+/// The sequencer proposes nothing, announces a stop, and then takes no part in the handover.
 #[test]
 fn false_stop_of_a_stalling_sequencer_delays_no_commit_beyond_the_timeout() {
     for stop_delay_ms in [0, 300, 700] {
         run_optimistic(|script| {
             let sequencer = script.assign_roles()[3];
-            commit_despite_false_stop(script, sequencer, stop_delay_ms, |_| sequencer)
+            commit_despite_false_stop(script, sequencer, stop_delay_ms, |_| true)
         });
     }
 }

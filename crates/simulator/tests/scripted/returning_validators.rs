@@ -72,20 +72,20 @@ fn validator_that_is_far_behind_exchanges_no_batch_fetch_or_announcement() {
 }
 
 #[test]
-fn validator_names_a_successor_only_while_it_is_behind() {
+fn validator_resigns_only_while_it_is_behind() {
     run_bft(|script| {
         let [returning, ..] = script.assign_roles();
         run_outage(script, returning)?;
         let packets = record_packets(script, |_| Verdict::Deliver);
         script.wait_until("it admits clients", |it| it.read_status(returning).refusal.is_none())?;
         script.run_for_ms(300)?;
-        let has_successor = |packet: &Packet| match packet.get_message() {
+        let has_resigned = |packet: &Packet| match packet.get_message() {
             Some(Message::Heartbeat(it)) if packet.source == returning => {
-                Some(it.successor.is_some())
+                Some(it.is_behind || it.is_stopping)
             }
             _ => None,
         };
-        let mut states: Vec<_> = packets.take().iter().filter_map(has_successor).collect();
+        let mut states: Vec<_> = packets.take().iter().filter_map(has_resigned).collect();
         states.dedup();
         assert_eq!(states.strip_prefix(&[false]).unwrap_or(&states), [true, false]);
         script.drain_clients()
@@ -94,7 +94,7 @@ fn validator_names_a_successor_only_while_it_is_behind() {
 
 /// After a crash, a validator stops being behind shortly before it votes.
 #[test]
-fn successor_of_a_validator_that_was_behind_is_no_planned_stop() {
+fn validator_that_was_behind_causes_no_planned_stop() {
     run_optimistic(|script| {
         let [restarted, peers @ ..] = script.assign_roles();
         let packets = record_packets(script, |_| Verdict::Deliver);
@@ -106,9 +106,8 @@ fn successor_of_a_validator_that_was_behind_is_no_planned_stop() {
         let heartbeat = packets.take().iter().rev().find_map(find_heartbeat).unwrap();
         script.drop_packets(move |packet| packet.source == restarted);
         for is_behind in [true, false] {
-            let successor = is_behind.then_some(ValidatorIndex(peers[0] as u16));
             let heartbeat =
-                Heartbeat { is_voting: false, is_behind, successor, echo_us: None, ..heartbeat };
+                Heartbeat { is_voting: false, is_behind, echo_us: None, ..heartbeat };
             script.inject_message(restarted, &peers, Message::Heartbeat(heartbeat));
             script.run_for_ms(150)?;
         }

@@ -111,9 +111,15 @@ impl Script {
 
     /// Returns the three validators that do not lead view 2 of epoch 0, and then its leader.
     pub fn assign_second_view_roles(&self, terms: TermLength) -> ([NodeId; 3], NodeId) {
-        let order = get_leader_order(&self.get_consortium().committee, Epoch(0));
-        let leader = order[terms.get_term(View(2)) as usize].as_usize();
+        let leader = self.list_leader_order(Epoch(0))[terms.get_term(View(2)) as usize - 1];
         ([1, 2, 3].map(|offset| (leader + offset) % 4), leader)
+    }
+
+    /// Returns the permutation of `epoch`, which must be the current or the next BFT epoch (C8).
+    pub fn list_leader_order(&self, epoch: Epoch) -> Vec<NodeId> {
+        let seed = self.iter_nodes().find_map(|node| self.get_status(node)).unwrap().seed;
+        let order = get_leader_order(&self.get_consortium().committee, epoch, seed);
+        order.into_iter().map(ValidatorIndex::as_usize).collect()
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {
