@@ -126,7 +126,12 @@ impl Voter {
         self.get_mark(kind).or(adopted.filter(|vote| vote.kind == kind))
     }
 
+    /// Returns the last vote with the mark of `kind`. It may not be durable, and may then not be sent.
+    pub fn get_last_message(&self, kind: VoteKind) -> Option<&VoteMessage> {
+        self.last_votes.get(&kind.get_mark_kind())
+    }
+
     fn get_mark(&self, kind: VoteKind) -> Option<Vote> {
-        self.last_votes.get(&kind.get_mark_kind()).map(|message| message.get_vote().body)
+        self.get_last_message(kind).map(|message| message.get_vote().body)
     }
 }

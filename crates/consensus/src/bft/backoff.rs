@@ -60,8 +60,8 @@ impl Backoff {
             .max(grow(premature_count as u32, MAX_PREMATURE_GROWTH))
     }
 
-    /// Returns the time from entering a term to proposing in it.
-    pub fn get_proposal_delay(&self, env: &Environment) -> Duration {
+    /// Returns the time from entering a term to proposing in it, or to passing over its leader.
+    pub fn get_term_delay(&self, env: &Environment) -> Duration {
         FAILING_VIEW_DELAY * u32::from(self.count_excess_terms(env) > MAX_UNDELAYED_TERM_COUNT)
     }
 

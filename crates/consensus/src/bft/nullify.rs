@@ -22,7 +22,10 @@ impl Bft {
         if !self.has_remaining_quorum(context) {
             return Some("nullify_joined");
         }
-        if let Some(reason) = self.find_leader_failure(context) {
+        let start_at = self.term.entered_at + self.backoff.get_term_delay(&context.env);
+        if let Some(reason) = self.find_leader_failure(context)
+            && context.env.is_due(start_at)
+        {
             return Some(reason);
         }
         // D4: the quorum may need this validator, which can vote notarize only in the next term.
@@ -50,13 +53,9 @@ impl Bft {
 
     /// A leader that has resigned or is silent still completes the views that it has proposed.
     fn find_leader_failure(&self, context: &Context) -> Option<&'static str> {
-        let Context { env, lanes, chain, .. } = context;
-        let (view, leader, committed) =
-            (self.current.view, self.term.leader, chain.get_committed());
+        let Context { env, lanes, .. } = context;
+        let (view, leader) = (self.current.view, self.term.leader);
         let has_work = self.current.pending_since.is_some() || lanes.has_uncommitted_batch();
-        let excluded = committed.get_flagged().union(committed.registry.get_suspended());
-        let is_proposing = leader == env.config.own_index
-            && context.voter.iter_unreleased().any(|(_, kind)| kind == VoteKind::Propose);
         let has_resigned = self.certificates.get_nullify_voters(view).contains(leader)
             && self.get_last_notarize_vote(context).is_none();
         if has_resigned && !self.is_leader_uncertain(context) {
@@ -67,9 +66,9 @@ impl Bft {
             Some("nullify_proposal_rejected")
         } else if self.is_leader_uncertain(context) {
             None
-        } else if excluded.contains(leader) {
+        } else if self.is_leader_excluded(context) {
             Some("nullify_leader_excluded")
-        } else if is_proposing || self.select_proposal(context, view).is_some() {
+        } else if self.select_proposal(context, view).is_some() {
             None
         } else if env.peers.is_stopping(leader) || env.peers.is_behind(leader) {
             Some("nullify_leader_resigned")
@@ -79,27 +78,29 @@ impl Bft {
         }
     }
 
-    /// Returns when the oldest pending work is overdue. No time before the term or without a quorum counts.
+    /// Returns when the view, or older pending work, is overdue. For the latter, no time before the term or
+    /// without a quorum counts.
     fn compute_deadline(&mut self, context: &Context) -> Option<Duration> {
         let (env, view) = (&context.env, self.current.view);
         let batch_since = self.update_batch_age(context);
         let pending_since = self.current.pending_since?;
-        let start = self.term.entered_at.max(env.peers.get_quorum_since()?);
         let has_voted = self.get_last_notarize_vote(context).is_some();
         let timeout = self.backoff.get_timeout(env, has_voted);
         let proposal = self.select_proposal(context, view);
-        let proposed_at = proposal.and_then(|it| self.proposals.get_arrival(view, it.vote.signer));
-        // Everyone has prepared the parent meanwhile, and the proposal is the first of four steps.
+        // Everyone has prepared the parent meanwhile, and the proposal is the first of three steps.
         let is_proposal_due = proposal.is_none()
             && self.term.follows_failure
             && view == self.terms.get_first_view(view)
             && !self.backoff.has_excess_failures(env);
         if is_proposal_due {
-            return Some(pending_since.max(start) + timeout / 2 + env.timing.get_vote_delay());
+            return Some(pending_since + timeout / 2 + env.timing.get_vote_delay());
         }
+        let proposed_at = proposal.and_then(|it| self.proposals.get_arrival(view, it.vote.signer));
         let times =
             [proposed_at, self.unfinalized_since, self.get_seal_since(context), batch_since];
-        Some(times.into_iter().flatten().fold(pending_since, Duration::min).max(start) + timeout)
+        let start = self.term.entered_at.max(env.peers.get_quorum_since().unwrap_or(pending_since));
+        let times = times.into_iter().flatten().map(|since| since.max(start));
+        Some(times.fold(pending_since, Duration::min) + timeout)
     }
 
     /// Returns the time from which the oldest batch that a majority holds and no notarized block orders

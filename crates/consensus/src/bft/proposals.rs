@@ -19,6 +19,8 @@ pub(super) struct Proposals {
 struct Candidate {
     proposal: Verified<BftProposal>,
     arrived_at: Duration,
+    /// D1: whether it is an own proposal that is not durable yet, which no peer may get.
+    is_unreleased: bool,
     /// Invalid, or its proposer equivocated.
     is_rejected: bool,
 }
@@ -33,11 +35,11 @@ impl Proposals {
     ) {
         let BftProposal { head, vote, .. } = *proposal;
         let candidates = self.views.entry(View(vote.body.round)).or_default();
-        let known = candidates.get_mut(&vote.signer);
-        if known
-            .as_ref()
-            .is_some_and(|known| known.is_rejected || known.proposal.vote.body == vote.body)
+        let mut known = candidates.get_mut(&vote.signer);
+        if let Some(known) = &mut known
+            && (known.is_rejected || known.proposal.vote.body == vote.body)
         {
+            known.is_unreleased &= from != env.config.own_index;
             return;
         }
         let verified = Verified::verify_proposal(env.get_committee(), proposal);
@@ -57,8 +59,18 @@ impl Proposals {
             return;
         }
         let is_rejected = !proposal.is_block_attributable(env.get_committee());
+        let (arrived_at, is_unreleased) = (env.get_time(), false);
         candidates
-            .insert(vote.signer, Candidate { proposal, arrived_at: env.get_time(), is_rejected });
+            .insert(vote.signer, Candidate { proposal, arrived_at, is_unreleased, is_rejected });
+    }
+
+    /// Keeps a proposal that this validator has just signed, so that its vote shares the proposal's sync.
+    pub fn insert_unreleased(&mut self, env: &mut Environment, proposal: Arc<BftProposal>) {
+        let (view, proposer) = (proposal.get_views().1, proposal.vote.signer);
+        self.insert(env, proposer, proposal);
+        if let Some(candidate) = self.views.get_mut(&view).and_then(|it| it.get_mut(&proposer)) {
+            candidate.is_unreleased = true;
+        }
     }
 
     /// Returns the proposal of `proposer` for `view`, unless it is rejected.
@@ -83,6 +95,7 @@ impl Proposals {
         }
     }
 
+    /// Omits the unreleased ones.
     pub fn find_by_head(
         &self,
         view: View,
@@ -90,6 +103,7 @@ impl Proposals {
     ) -> impl Iterator<Item = &Verified<BftProposal>> {
         let candidates = self.views.get(&view).into_iter().flat_map(BTreeMap::values);
         candidates
+            .filter(|candidate| !candidate.is_unreleased)
             .map(|candidate| &candidate.proposal)
             .filter(move |proposal| proposal.head == head)
     }

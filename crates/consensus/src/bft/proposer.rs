@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kiravale_kernel::VoteMessage;
 use kiravale_types::{
     BatchId, Block, BlockInputs, ChainState, Digest, EntryKind, Timestamp, ValidatorSet, View,
     VoteKind,
@@ -232,6 +233,11 @@ impl Bft {
         block: Option<Arc<Block>>,
     ) {
         let Context { env, voter, .. } = context;
-        voter.sign_proposal(env, self.epoch, (parent_view, view), (head, block));
+        if voter.sign_proposal(env, self.epoch, (parent_view, view), (head, block))
+            && let Some(VoteMessage::BftProposal(proposal)) =
+                voter.get_last_message(VoteKind::Propose)
+        {
+            self.proposals.insert_unreleased(env, proposal.clone());
+        }
     }
 }

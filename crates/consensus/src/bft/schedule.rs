@@ -55,6 +55,8 @@ pub(super) struct LeaderSchedule {
     order: Vec<ValidatorIndex>,
     /// The same without the distant validators.
     near: Vec<ValidatorIndex>,
+    /// An independent permutation, for the terms after the failure of all slots.
+    fallback_order: Vec<ValidatorIndex>,
     terms: TermLength,
 }
 
@@ -64,7 +66,11 @@ impl LeaderSchedule {
         let order = get_leader_order(committee, epoch, state.seed);
         let is_near =
             |validator: &ValidatorIndex| !state.validators[validator.as_usize()].is_distant;
-        Self { near: order.iter().copied().filter(is_near).collect(), order, terms }
+        let mut fallback_order = order.clone();
+        fallback_order.sort_by_cached_key(|validator| {
+            Digest::hash_value("kiravale/fallback-order/v1", &(state.seed, epoch, validator))
+        });
+        Self { near: order.iter().copied().filter(is_near).collect(), order, fallback_order, terms }
     }
 
     /// Returns the leader of `view`, if `block_view` is the last view that has added a block.
@@ -77,7 +83,7 @@ impl LeaderSchedule {
         if term < first_failed_term + self.near.len().min(SLOT_COUNT) as u64 {
             return self.get_slot_leader(state, view);
         }
-        self.order[((term - 1) % self.order.len() as u64) as usize]
+        self.fallback_order[(term % self.order.len() as u64) as usize]
     }
 
     /// Returns the leader of the slot of `view`. If every validator is marked, that is the one whose

@@ -35,11 +35,12 @@ impl Bft {
     /// That validator knows another leader, so one of the two has computed it from an older state.
     pub(super) fn select_proposal(
         &self,
-        Context { env, .. }: &Context,
+        context: &Context,
         view: View,
     ) -> Option<&Verified<BftProposal>> {
-        self.proposals.get(view, self.term.leader).or_else(|| {
-            let threshold = env.get_committee().get_weak_quorum();
+        let proposal = self.proposals.get(view, self.term.leader);
+        proposal.filter(|_| !self.is_leader_excluded(context)).or_else(|| {
+            let threshold = context.env.get_committee().get_weak_quorum();
             let heads = self.certificates.get_view_votes().iter_voted_heads(view, threshold);
             let mut proposals = heads.flat_map(|head| self.proposals.find_by_head(view, head));
             proposals.find(|proposal| !self.proposals.is_rejected(view, proposal.vote.signer))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{Heartbeat, Message, RefusalReason};
 use kiravale_simulator::{NodeId, Packet, Verdict};
-use kiravale_types::{Height, Timestamp, ValidatorIndex};
+use kiravale_types::{Height, Timestamp};
 
 use crate::script::{Outcome, Script, run_bft, run_optimistic};
 

@@ -412,7 +412,7 @@ impl DerefMut for Script {
 impl Drop for Script {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            eprintln!("{}seed {}", self.format_trace(), self.seed);
+            eprintln!("{}{:?}\nseed {}", self.format_trace(), self.get_branch_counts(), self.seed);
         }
     }
 }
