@@ -290,6 +290,17 @@ impl Message {
         }
     }
 
+    /// Returns whether only a protocol with header votes has such a message.
+    pub(crate) fn needs_header_votes(&self) -> bool {
+        match self {
+            Self::Attestation(_) | Self::Notarization(_) => true,
+            Self::Vote(vote) | Self::ConflictingVote(vote) => vote.body.kind == VoteKind::Header,
+            Self::Certificate(certificate) => certificate.body.kind == VoteKind::Header,
+            Self::Evidence(evidence) => evidence.has_header_vote(),
+            _ => false,
+        }
+    }
+
     /// Returns the vote of `signer` that the message is, carries or certifies.
     pub fn find_signed_vote(&self, signer: ValidatorIndex) -> Option<Signed<Vote>> {
         match self {

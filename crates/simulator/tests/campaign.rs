@@ -60,7 +60,7 @@ fn fixed_seeds_pass_with_live_set_changes_and_planned_stops() {
     let report = run_campaign(FIRST_MAINTENANCE_SEED..FIRST_MAINTENANCE_SEED + seed_count, None, 2);
     assert_no_failure(&report);
     for branch in
-        ["set_entered", "retired_key_ignored", "next_set_input_deferred", "leader_succeeded"]
+        ["set_entered", "retired_key_ignored", "next_set_input_deferred", "nullify_leader_resigned"]
     {
         assert!(report.branch_run_counts[branch] >= seed_count / 10, "{branch}: {report}");
     }

@@ -8,7 +8,7 @@ use kiravale_types::{Vote, VoteKind};
 use super::rebuilder::push_bounded;
 use super::split_vote::SplitVote;
 use super::{Context, Strategy};
-use crate::{Action, Event, Message, Recipient, Status};
+use crate::{Action, Attestation, Event, Message, Recipient, Status};
 
 const MAX_SIGNED_COUNT: usize = 256;
 
@@ -24,6 +24,10 @@ impl VoteForEverything {
         if !self.signed.contains(&vote) {
             push_bounded(&mut self.signed, vote, MAX_SIGNED_COUNT);
             context.send(Recipient::All, Message::Vote(context.sign(vote)));
+            if vote.kind == VoteKind::Header {
+                let attestation = context.sign(Attestation::from_vote(&vote));
+                context.send(Recipient::All, Message::Attestation(attestation));
+            }
         }
     }
 }
@@ -33,7 +37,8 @@ impl Strategy for VoteForEverything {
         if let Event::Message(_, Message::Vote(signed)) = &event {
             let kinds: &[VoteKind] = match signed.body.kind {
                 VoteKind::Accept | VoteKind::Commit => &[VoteKind::Accept, VoteKind::Commit],
-                VoteKind::Notarize | VoteKind::Header | VoteKind::Finalize => {
+                VoteKind::Header => &[VoteKind::Header, VoteKind::Finalize],
+                VoteKind::Notarize | VoteKind::Finalize => {
                     &[VoteKind::Notarize, VoteKind::Finalize]
                 }
                 VoteKind::Nullify => &[VoteKind::Nullify],

@@ -127,7 +127,9 @@ impl Bft {
         let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
         let are_views_failing = self.are_views_failing(context);
         let env = &mut context.env;
-        if inputs.tips.is_empty() && inputs.system_entry.is_none() {
+        // C8: only a block can mark a failed leader.
+        let has_mark = inputs.failed_leader.is_some() && self.current.pending_since.is_some();
+        if inputs.tips.is_empty() && inputs.system_entry.is_none() && !has_mark {
             // The parent's finalization is usually on its way, and makes an empty view needless.
             let is_due = self.term.follows_failure && view == self.terms.get_first_view(view);
             let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN;

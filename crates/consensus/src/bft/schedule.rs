@@ -30,20 +30,35 @@ pub fn get_leader_order(committee: &Committee, epoch: Epoch, seed: Digest) -> Ve
 }
 
 /// Returns all validators in the order in which they lead the terms of `epoch` from that of `view`, if
-/// each is replaced after one term. The distant ones come last.
+/// each is replaced after one term. The distant ones and the sequencer come last.
 pub fn predict_leaders(
     committee: &Committee,
     status: &Status,
     (epoch, view): (Epoch, View),
 ) -> Vec<ValidatorIndex> {
-    let (distant, mut leaders): (Vec<_>, Vec<_>) = get_leader_order(committee, epoch, status.seed)
+    let (distant, near): (Vec<_>, Vec<_>) = get_leader_order(committee, epoch, status.seed)
         .into_iter()
         .partition(|leader| status.peers.get(leader.as_usize()).is_some_and(|it| it.is_distant));
-    let first_slot = get_slot(TermLength::DEFAULT.get_term(view), leaders.len());
-    for candidates in leaders.chunks_mut(SLOT_COUNT) {
-        candidates.rotate_left(first_slot.min(candidates.len()));
+    let first_slot = get_slot(TermLength::DEFAULT.get_term(view), near.len());
+    let (order, mut leaders) = ([near.clone(), distant].concat(), Vec::new());
+    for slot in (first_slot..).take(order.len()).map(|slot| slot % near.len().clamp(1, SLOT_COUNT))
+    {
+        let candidates = iter_candidates(&near, &order, slot).filter(|it| !leaders.contains(it));
+        let is_sequencer =
+            |&sequencer: &ValidatorIndex| status.mode == Mode::Optimistic { sequencer };
+        leaders.extend(candidates.min_by_key(is_sequencer));
     }
-    [leaders, distant].concat()
+    leaders
+}
+
+/// Iterates over the candidates of `slot`, the preferred one first. `near` is a subsequence of `order`.
+fn iter_candidates<'a>(
+    near: &'a [ValidatorIndex],
+    order: &'a [ValidatorIndex],
+    slot: usize,
+) -> impl Iterator<Item = ValidatorIndex> {
+    // From the end, so that the leaders of the other slots come last.
+    near.iter().skip(slot).step_by(SLOT_COUNT).chain(near.iter().rev()).chain(order).copied()
 }
 
 /// Term 1 has slot 0.
@@ -90,11 +105,8 @@ impl LeaderSchedule {
     /// failure is oldest.
     pub fn get_slot_leader(&self, state: &ChainState, view: View) -> ValidatorIndex {
         let slot = get_slot(self.terms.get_term(view), self.near.len());
-        let own_candidates = self.near.iter().skip(slot).step_by(SLOT_COUNT);
-        // From the end, so that the leaders of the other slots come last.
-        let candidates = own_candidates.chain(self.near.iter().rev()).chain(&self.order);
         let suspended = state.registry.get_suspended();
-        let get_rank = |&&validator: &&ValidatorIndex| {
+        let get_rank = |&validator: &ValidatorIndex| {
             let record = &state.validators[validator.as_usize()];
             (
                 record.conduct.flag.is_some() || suspended.contains(validator),
@@ -103,7 +115,9 @@ impl LeaderSchedule {
                 record.is_skipped.then(|| record.leader_backoff.get_raised_at()),
             )
         };
-        *candidates.min_by_key(get_rank).expect("a set has validators")
+        iter_candidates(&self.near, &self.order, slot)
+            .min_by_key(get_rank)
+            .expect("a set has validators")
     }
 }
 

@@ -18,7 +18,11 @@ use crate::{Announcement, FetchItem, Message, Recipient, RelayHeader};
 
 impl Validator {
     pub(super) fn handle_peer_message(&mut self, from: ValidatorIndex, message: Message) {
-        let Context { env, lanes, chain, evidence, switch_policy, .. } = &mut self.context;
+        let Context { env, lanes, chain, evidence, switch_policy, voter } = &mut self.context;
+        // C1: the vote log of a set of an earlier protocol keeps that protocol's records.
+        if message.needs_header_votes() && !voter.are_header_votes_permitted() {
+            return;
+        }
         let vote = message.get_vote().filter(|vote| vote.signer == from);
         vote.inspect(|vote| self.witness.record_vote(vote));
         let stored_head = match (&message, vote.map(|vote| vote.body)) {

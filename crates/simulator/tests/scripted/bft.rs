@@ -64,9 +64,10 @@ fn own_vote_in_a_late_view_counts_after_a_restart() {
     });
 }
 
-/// D1, B6: with exactly a quorum up, each needs its own logged proposal to collect a quorum of them.
+/// D1: the leader of a late view cannot sign another proposal after its restart, and its term still
+/// ends without a timeout.
 #[test]
-fn own_proposal_in_a_late_open_view_counts_after_a_restart() {
+fn restart_after_a_proposal_in_a_late_view_costs_no_timeout() {
     let edit_settings = |settings: &mut Settings| {
         (settings.parameters.pin_bft_mode, settings.rotation_record_count) = (true, 1)
     };
@@ -74,24 +75,28 @@ fn own_proposal_in_a_late_open_view_counts_after_a_restart() {
         let [a, b, c, down] = script.assign_roles();
         script.kill_node(down);
         script.submit_new_request(a);
-        let late_view = 4 * TermLength::DEFAULT.get_last_view(View(1)).0 + 1;
+        let first_late_view = 4 * TermLength::DEFAULT.get_last_view(View(1)).0 + 1;
         script.drop_packets(move |packet| {
             has_kind(packet, Notarize)
-                || (has_kind(packet, Propose) && packet.get_vote().unwrap().round == late_view)
+                || (has_kind(packet, Propose)
+                    && packet.get_vote().unwrap().round >= first_late_view)
         });
-        script.wait_until("all propose in the late view", |script| {
-            let get_round = |node| script.find_last_vote(node, Propose).map(|vote| vote.round);
-            [a, b, c].map(get_round) == [Some(late_view); 3]
-        })?;
+        let find_late_view = |script: &Script| {
+            let votes =
+                [a, b, c].into_iter().filter_map(|node| script.find_last_vote(node, Propose));
+            votes.map(|vote| vote.round).find(|&round| round >= first_late_view)
+        };
+        script.wait_until("a leader proposes in a late view", |it| find_late_view(it).is_some())?;
+        let timeout_count = script.count_branch("nullify_timeout");
         script.restart_after_power_loss(&[a, b, c], Duration::ZERO)?;
         script.deliver_all();
         script.require_progress(&[a, b, c])?;
-        assert!(script.find_last_vote(a, Nullify).unwrap().round != late_view);
+        assert_eq!(script.count_branch("nullify_timeout"), timeout_count);
         Ok(())
     });
 }
 
-/// B6, and T2: notarize and nullify in one view are legal. `a` enters view 2, and the others the next
+/// T2: notarize and nullify in one view are legal. `a` enters view 2, and the others the next
 /// term.
 #[test]
 fn validators_that_enter_a_view_differently_agree_afterwards() {
@@ -151,7 +156,7 @@ fn proposal_that_omits_a_notarized_block_gets_no_vote() {
     }
 }
 
-/// B5, B6.
+/// C8.
 #[test]
 fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_limit() {
     run_with_settings(
@@ -248,11 +253,11 @@ fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
 
 /// B3: `c` alone has given the view up, and the quorum needs its vote.
 #[test]
-fn view_that_a_needed_validator_gave_up_ends_before_the_step_timeout() {
+fn view_that_a_needed_validator_gave_up_ends_before_the_deadline() {
     run_bft(|script| {
         let [a, down, c, leader] = script.assign_roles();
-        script.run_for(Duration::from_secs(1))?;
         script.kill_node(down);
+        script.run_for(Duration::from_secs(1))?;
         script.drop_packets(move |packet| packet.destination == c && has_kind(packet, Propose));
         script.submit_new_request(a);
         script.wait_for_votes(&[a, leader], Notarize, Epoch(0))?;
@@ -292,7 +297,7 @@ fn certificate_that_one_validator_received_reaches_the_others_before_a_timeout()
     });
 }
 
-/// B3, B6: `a` and `b` measure short round trips to a quorum that includes `z`, which votes against
+/// B3: `a` and `b` measure short round trips to a quorum that includes `z`, which votes against
 /// every proposal. The quorum that agrees needs the distant validator.
 #[test]
 fn distant_validator_completes_the_quorum_despite_a_near_faulty_one() {

@@ -107,13 +107,14 @@ fn resent_certificates_do_not_grow_with_the_unfinalized_views() {
     });
 }
 
-/// Counts the abort histories and proposals that validator 0 sends to 1 in [`DURATION_S`] of a stall in
+/// Counts the abort histories and proposals that `source` sends to the next validator in [`DURATION_S`] of a stall in
 /// which no notarize vote arrives.
-fn count_resent_messages(script: &mut Script) -> Result<[usize; 2], Violation> {
+fn count_resent_messages(script: &mut Script, source: usize) -> Result<[usize; 2], Violation> {
     let counts = Rc::new(Cell::new([0; 2]));
     let counter = counts.clone();
+    let destination = (source + 1) % script.list_nodes().len();
     script.drop_packets(move |packet| {
-        if (packet.source, packet.destination) == (0, 1) {
+        if (packet.source, packet.destination) == (source, destination) {
             let increments = [VoteKind::Abort, VoteKind::Propose].map(|it| has_kind(packet, it));
             counter.set([0, 1].map(|index| counter.get()[index] + usize::from(increments[index])));
         }
@@ -137,7 +138,7 @@ fn stall_resends_no_abort_history_after_the_handover() {
         script.wait_for_optimistic_mode()?;
         script.inject_abort(1);
         script.require_progress(&script.list_nodes())?;
-        let [history_count, _] = count_resent_messages(script)?;
+        let [history_count, _] = count_resent_messages(script, 0)?;
         assert_eq!(history_count, 0);
         script.require_progress(&script.list_nodes())
     });
@@ -152,8 +153,9 @@ fn resends_of_a_stalled_handover_stay_within_the_budget() {
     run_with_seed(10, 0, edit_settings, |script| {
         script.wait_for_optimistic_mode()?;
         script.require_progress(&script.list_nodes())?;
+        let leader = script.predict_handover_leader();
         script.inject_abort(1);
-        let counts = count_resent_messages(script)?;
+        let counts = count_resent_messages(script, leader)?;
         assert!(counts.iter().all(|count| (1..=2).contains(count)), "{counts:?} are resent");
         script.require_progress(&script.list_nodes())
     });

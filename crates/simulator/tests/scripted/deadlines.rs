@@ -1,4 +1,4 @@
-//! F5, B6: what the deadline counts in BFT mode, and what an open view orders after it was missed.
+//! C9, C10: what the deadline counts in BFT mode, and what a leader orders after it was missed.
 
 use kiravale_consensus::Message;
 use kiravale_simulator::Settings;
@@ -19,7 +19,7 @@ fn leader_keeps_its_term_if_only_the_finalization_misses_the_deadline() {
         script.hold_packets(|packet| has_kind(packet, Finalize));
         script.release_packets(|_| true);
         script.run_for_ms(800)?;
-        assert_eq!(script.count_branch("nullify_work_overdue"), 0);
+        assert_eq!(script.count_branch("nullify_timeout"), 0);
         script.deliver_all();
         script.release_packets(|_| true);
         script.wait_until("the request commits", |it| it.find_position(b, &key).is_some())?;
@@ -28,23 +28,22 @@ fn leader_keeps_its_term_if_only_the_finalization_misses_the_deadline() {
     });
 }
 
-/// Only open views succeed. With f = 2, one lane may have half of a full batch in their blocks.
+/// Only the first view after a failure gets its proposal. The batch exceeds the window of a narrow link.
 #[test]
-fn open_view_omits_a_long_batch_of_one_lane_until_it_is_old() {
+fn batch_above_the_window_commits_although_every_term_fails() {
     let edit_settings = |settings: &mut Settings| {
         settings.parameters.pin_bft_mode = true;
+        settings.parameters.uplink_mbit_s = 4.try_into().ok();
         settings.payload_bytes = 256 << 10;
     };
     run_with_settings(7, edit_settings, |script| {
         script.drop_packets(|packet| {
-            matches!(packet.get_message(), Some(Message::BftProposal(it)) if it.vrf_proof.is_none())
+            matches!(packet.get_message(), Some(Message::BftProposal(it))
+                if it.parent_view.next() == it.get_views().1)
         });
         let key = script.submit_new_request(0).get_key();
-        script.wait_until("an open view is finalized", |script| {
-            script.find_last_vote(0, Finalize).is_some()
-        })?;
-        script.run_for_ms(100)?;
-        assert_eq!(script.find_position(0, &key), None);
-        script.wait_until("the request commits", |it| it.find_position(0, &key).is_some())
+        script.wait_until("the request commits", |it| it.find_position(0, &key).is_some())?;
+        assert_ne!(script.count_branch("view_nullified"), 0);
+        Ok(())
     });
 }

@@ -58,7 +58,7 @@ fn missing_batches_that_the_proposer_announced_are_fetched_together() {
         script.inject_message(leader, &[a], Message::Announcements(announcements.collect()));
         let mut draft = add_batch(build_draft(script, leader), &batches[3]);
         draft.batches = batches.clone();
-        let proposal = sign_bft_proposal(script, leader, (View(0), View(1)), &draft, None);
+        let proposal = sign_bft_proposal(script, leader, (View(0), View(1)), &draft);
         script.inject_message(leader, &[a], Message::BftProposal(Arc::new(proposal)));
         script.run_for_ms(100)?;
         assert_eq!(collect_fetched(script, a), [FetchItem::Chain(*batches[3].get_id(), 3)].into());

@@ -12,7 +12,9 @@ use crate::script::{Outcome, Script, run_bft, run_optimistic};
 use crate::single_submissions::SingleSubmissions;
 
 /// Stops `node` under load for `outage_ms`, and requires that no request is lost or waits for a timeout.
+/// The stop may end one term.
 fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outcome {
+    let timeout_count = script.count_branch("nullify_timeout");
     let (mut load, nullified_count) =
         (SingleSubmissions::new(script.list_nodes()), script.count_branch("view_nullified"));
     load.run_for_ms(script, 500)?;
@@ -26,7 +28,9 @@ fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outc
     load.run_for_ms(script, outage_ms)?;
     script.start_node(node)?;
     load.require_all_commits(script)?;
-    assert_eq!(script.count_branch("view_nullified"), nullified_count);
+    // Each validator counts the term, and `node` counts it again when it replays its log.
+    assert!(script.count_branch("view_nullified") <= nullified_count + 5);
+    assert_eq!(script.count_branch("nullify_timeout"), timeout_count);
     assert!(load.max_latency <= 9 * LINK_DELAY, "the highest latency is {:?}", load.max_latency);
     script.wait_for_phase(node, Phase::Voting)
 }
@@ -52,7 +56,7 @@ fn stop_of_a_voter_or_the_sequencer_blames_nobody() {
 
 /// The outage spans four terms, so the stopped validator is also a scheduled leader.
 #[test]
-fn successor_leads_the_terms_of_a_stopped_leader() {
+fn stopped_leader_resigns_once() {
     run_distant(4, |script| {
         script.set_ledger_damaged(0, true);
         let action = script.prepare_rotation(0);
@@ -60,7 +64,7 @@ fn successor_leads_the_terms_of_a_stopped_leader() {
         crate::governance::wait_for_set(script, &[0, 1, 2, 3], 1)?;
         script.run_for_ms(1000)?;
         restart_under_load(script, script.assign_roles()[3], 15_000)?;
-        assert!(script.count_branch("leader_succeeded") >= 6);
+        assert_ne!(script.count_branch("nullify_leader_resigned"), 0);
         assert!(script.read_state(0).is_epoch_planned());
         Ok(())
     });
@@ -131,7 +135,7 @@ fn conflicting_stop_announcements_cost_one_term() {
             let leader = script.assign_roles()[3];
             let is_told = |voter| (voter + 4 - leader) % 4 <= told_count;
             commit_despite_false_stop(script, leader, 0, is_told)?;
-            assert!(script.count_branch("nullify_leader_resigned") >= told_count as u64);
+            assert!(script.count_branch("nullify_leader_resigned") >= told_count.min(2) as u64);
             let view = script.read_status((leader + 1) % 4).view;
             assert_eq!(TermLength::DEFAULT.get_term(view), 2);
             Ok(())

@@ -61,7 +61,7 @@ fn bft_block_that_repeats_an_id_gets_no_vote_even_with_a_child() {
             script.inject_payload(z, &[a, b, c], Payload::Batch(draft.batches[0].clone()));
             let blocks = [1, 2].map(|view| {
                 let views = (View(view - 1), View(view));
-                let proposal = sign_bft_proposal(script, z, views, &draft, None);
+                let proposal = sign_bft_proposal(script, z, views, &draft);
                 let block = proposal.block.clone().unwrap();
                 script.inject_message(z, &[a, b, c], Message::BftProposal(Arc::new(proposal)));
                 draft = build_child_draft(script, z, &block);

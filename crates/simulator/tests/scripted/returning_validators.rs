@@ -106,8 +106,7 @@ fn validator_that_was_behind_causes_no_planned_stop() {
         let heartbeat = packets.take().iter().rev().find_map(find_heartbeat).unwrap();
         script.drop_packets(move |packet| packet.source == restarted);
         for is_behind in [true, false] {
-            let heartbeat =
-                Heartbeat { is_voting: false, is_behind, echo_us: None, ..heartbeat };
+            let heartbeat = Heartbeat { is_voting: false, is_behind, echo_us: None, ..heartbeat };
             script.inject_message(restarted, &peers, Message::Heartbeat(heartbeat));
             script.run_for_ms(150)?;
         }

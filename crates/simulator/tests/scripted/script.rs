@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kiravale_consensus::{
     AbortHistory, BftProposal, Message, OptimisticProposal, Phase, SignedHistory, Status,
-    TermLength, get_leader_order,
+    TermLength, get_leader_order, predict_leaders,
 };
 use kiravale_simulator::{
     COMMIT_RESUME_TIMEOUT, Cluster, NodeId, Packet, Payload, Settings, Verdict, Violation,
@@ -77,9 +77,10 @@ pub fn run_with_seed(
     outcome.unwrap_or_else(|violation| panic!("{violation}"));
 }
 
-/// Returns whether `packet` carries a vote, proposal or certificate of `kind`.
+/// Returns whether `packet` carries a vote, proposal or certificate of `kind`. `Notarize` includes
+/// header votes.
 pub fn has_kind(packet: &Packet, kind: VoteKind) -> bool {
-    packet.get_vote().is_some_and(|vote| vote.kind == kind)
+    packet.get_vote().is_some_and(|vote| vote.kind == kind || vote.kind.get_mark_kind() == kind)
 }
 
 /// Returns whether `packet` is from `node` and is not a heartbeat. Dropping these leaves the script
@@ -120,6 +121,12 @@ impl Script {
         let seed = self.iter_nodes().find_map(|node| self.get_status(node)).unwrap().seed;
         let order = get_leader_order(&self.get_consortium().committee, epoch, seed);
         order.into_iter().map(ValidatorIndex::as_usize).collect()
+    }
+
+    /// Returns the leader of the first term after an abort of the current optimistic epoch.
+    pub fn predict_handover_leader(&self) -> NodeId {
+        let (status, committee) = (self.read_status(0), &self.get_consortium().committee);
+        predict_leaders(committee, &status, (status.epoch.next(), View(1)))[0].as_usize()
     }
 
     pub fn list_nodes(&self) -> Vec<NodeId> {

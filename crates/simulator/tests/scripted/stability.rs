@@ -1,10 +1,10 @@
-//! A1, F5, H4, S4: a missed deadline causes a switch, nothing less does, and the switch for a stalled voter is short.
+//! A1, F5, S4: a missed deadline causes a switch, nothing less does, and the switch for a stalled voter is short.
 
 use std::time::Duration;
 
 use kiravale_consensus::{Behavior, Message};
 use kiravale_simulator::{LinkFaults, NodeId, Payload, Settings};
-use kiravale_types::VoteKind::{Accept, Nullify, Propose};
+use kiravale_types::VoteKind::{Accept, Notarize, Nullify, Propose};
 use kiravale_types::{Epoch, ValidatorIndex};
 
 use crate::invalid_blocks::{add_batch, build_draft, sign_batch};
@@ -124,7 +124,7 @@ fn bft_leader_that_censors_is_replaced() {
             }
             assert_eq!(keys.map(|key| script.find_position(b, &key).is_some()), expected_commits);
         }
-        assert!(script.count_branch("nullify_work_overdue") > 0);
+        assert!(script.count_branch("nullify_timeout") > 0);
         Ok(())
     });
 }
@@ -209,7 +209,7 @@ fn queue_of_expensive_blocks_does_not_postpone_the_abort() {
 
 /// The worst request is three message delays old at the abort, and the handover takes four.
 #[test]
-fn sequencer_hands_over_after_the_stall_of_a_voter() {
+fn handover_after_the_stall_of_a_voter_costs_no_timeout() {
     run_with_settings(
         7,
         |settings| settings.max_link_delay = Duration::ZERO,
@@ -227,7 +227,6 @@ fn sequencer_hands_over_after_the_stall_of_a_voter() {
                 max_latency = max_latency.max(script.get_now() - pending[0].1);
             }
             assert_eq!(script.read_state(ingress).epoch, Epoch(2));
-            assert_eq!(script.count_branch("handover_by_sequencer"), 1);
             // The margin is for pacing, polls and syncs.
             assert!(max_latency < 7 * LINK_DELAY + Duration::from_millis(80), "{max_latency:?}");
             Ok(())
@@ -235,9 +234,9 @@ fn sequencer_hands_over_after_the_stall_of_a_voter() {
     );
 }
 
-/// It stops ordering shortly before the abort, and then withholds its handover.
+/// It stops ordering shortly before the abort, and proposes no handover.
 #[test]
-fn sequencer_gains_no_time_by_leading_the_handover() {
+fn sequencer_gains_no_time_by_an_abort() {
     run_optimistic(|script| {
         let [a, b, stalled, sequencer] = script.assign_roles();
         add_link_delay(script)?;
@@ -248,9 +247,7 @@ fn sequencer_gains_no_time_by_leading_the_handover() {
         });
         script.submit_new_request(a);
         let submitted_at = script.get_now();
-        script.wait_for_votes(&[a, b], Nullify, Epoch(2))?;
-        assert!(script.count_branch("nullify_handover_late") > 0);
-        assert!(script.find_last_vote(a, Propose).is_none_or(|vote| vote.epoch < Epoch(2)));
+        script.wait_for_votes(&[a, b], Notarize, Epoch(2))?;
         let timeout = script.get_now() - submitted_at;
         assert!(timeout < Duration::from_millis(1400), "{timeout:?}");
         script.deliver_all();
