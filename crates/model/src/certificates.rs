@@ -6,9 +6,7 @@ use kiravale_kernel::Verified;
 use kiravale_types::{Digest, Epoch, Vote, VoteCertificate, VoteKind};
 use rustc_hash::FxHashMap;
 
-use crate::set_change::can_retired_key_vote;
 use crate::tree::{BlockIndex, ROOT, Tree};
-use crate::{HONEST_COUNT, Mutation};
 
 /// A state of the search: the certificates that exist.
 pub type State = BTreeSet<Certificate>;
@@ -38,7 +36,7 @@ pub enum Certificate {
 pub struct SignedCertificates(FxHashMap<Certificate, Verified<VoteCertificate>>);
 
 impl Statement {
-    fn to_vote(self, tree: &Tree) -> Vote {
+    pub fn to_vote(self, tree: &Tree) -> Vote {
         let (Self { kind, round, .. }, state) = (self, &tree.nodes[self.block].state);
         match kind {
             VoteKind::Nullify => {
@@ -46,15 +44,6 @@ impl Statement {
             }
             _ => Vote { kind, epoch: state.header.epoch, round, digest: state.head },
         }
-    }
-
-    /// Returns whether a retired key lets one honest vote complete a quorum for this statement.
-    pub fn counts_retired_key(self, tree: &Tree, mutation: Option<Mutation>) -> bool {
-        let vote = self.to_vote(tree);
-        tree.bounds.rotates_key
-            && vote.epoch > tree.get_bft_epoch()
-            && (mutation == Some(Mutation::CountedRetiredKey)
-                || can_retired_key_vote(&tree.consortium, tree.get_consortium(vote.epoch), vote))
     }
 }
 
@@ -115,9 +104,10 @@ impl SignedCertificates {
         let signed = self.0.entry(certificate).or_insert_with(|| {
             let is_unanimous = matches!(certificate, Certificate::Unanimous(_));
             let consortium = tree.get_consortium(vote.epoch);
-            let votes = consortium.sign_by_many(vote, HONEST_COUNT + usize::from(is_unanimous));
-            Verified::verify_certificate(&consortium.committee, votes.into())
-                .expect("a quorum signed `vote`")
+            let committee = &consortium.committee;
+            let count = if is_unanimous { committee.get_size() } else { committee.get_quorum() };
+            let votes = consortium.sign_by_many(vote, count);
+            Verified::verify_certificate(committee, votes.into()).expect("a quorum signed `vote`")
         });
         Some(signed.clone())
     }

@@ -18,7 +18,7 @@ pub fn run_earlier_epochs(bounds: Bounds) -> (Voter, Tree) {
         Tree::new(Bounds { epoch_count: 3, depth, branch_count: 1, view_count: 2, ..bounds });
     let (mut policy, mut voter) = (Policy::new(&tree, None), Cow::Owned(tree.create_voter()));
     let mut run_call = |call: Call, is_vote_expected: bool| {
-        assert_eq!(policy.apply_call(&mut voter, &call).is_some(), is_vote_expected, "{call:?}");
+        assert_eq!(policy.run_call(&mut voter, &call).is_some(), is_vote_expected, "{call:?}");
     };
     let build_quorum = |kind, round, block| Certificate::Quorum(Statement { kind, round, block });
 

@@ -1,143 +1,167 @@
-//! Enumerates the executions of one honest validator. The kernel runs once per state and call.
+//! The maximal executions of one honest validator, and their assignment to all honest validators.
 
-use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
-use indexmap::{IndexMap, IndexSet};
-use kiravale_kernel::{VoteMessage, Voter};
-use kiravale_types::{Digest, Vote};
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
 
-use crate::Mutation;
-use crate::certificates::{State, Statement};
+use crate::certificates::Statement;
+use crate::graph::Graph;
 use crate::handover::HistoryIndex;
-use crate::policy::{Call, Policy};
-use crate::tree::ROOT;
+use crate::policy::Output;
 
-type VoterIndex = usize;
-/// The state after a call, and the vote that it released.
-type Transition = (VoterIndex, Option<SentVote>);
+/// The greatest number of honest validators.
+const MAX_HONEST_COUNT: usize = 5;
 
-/// Everything that a validator has sent in one execution.
-#[derive(Debug, Default, Clone, PartialEq, Eq, Hash)]
-pub struct Execution {
-    pub votes: BTreeSet<Statement>,
-    pub history: Option<HistoryIndex>,
+/// Bit `i` stands for the vote at index `i` of [`Executions::votes`].
+type VoteMask = u128;
+
+/// The executions that no other one includes.
+pub struct Executions {
+    /// The votes that can be part of a certificate. The executions omit all others.
+    pub votes: IndexSet<Statement, FxBuildHasher>,
+    maximal: Vec<Execution>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum SentVote {
-    Statement(Statement),
-    History(HistoryIndex),
+/// What a validator has sent in one execution.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Execution {
+    votes: VoteMask,
+    /// The last one. The execution that ends before a state loss has the lost one.
+    history: Option<HistoryIndex>,
 }
 
-#[derive(Default)]
-pub struct Explorer {
-    /// By state digest.
-    voters: IndexMap<Digest, Voter, FxBuildHasher>,
-    calls: IndexSet<Call, FxBuildHasher>,
-    transitions: IndexSet<Transition, FxBuildHasher>,
-    /// Per voter, the index in `transitions` for each call that was made.
-    call_results: FxHashMap<VoterIndex, FxHashMap<u32, u32>>,
-    executions: IndexSet<Execution, FxBuildHasher>,
-    /// The index in `executions` of each execution with one more vote.
-    extensions: FxHashMap<(usize, SentVote), usize>,
+/// A depth-first search over the multisets of executions.
+struct AssignmentSearch<'a, F> {
+    honest_count: usize,
+    /// The votes at index `i` may be missing from `i` executions, and from no more.
+    miss_limits: [VoteMask; MAX_HONEST_COUNT],
+    histories: Vec<HistoryIndex>,
+    is_solution: &'a mut F,
 }
 
-impl Explorer {
-    pub fn count_voter_states(&self) -> usize {
-        self.voters.len()
-    }
-
-    pub fn count_kernel_calls(&self) -> usize {
-        self.call_results.values().map(FxHashMap::len).sum()
-    }
-
-    /// Returns every execution of a validator that starts as `voter`, with the certificates of `state`.
-    pub fn list_executions(
-        &mut self,
-        policy: &mut Policy,
-        voter: &Voter,
-        state: &State,
-    ) -> Vec<&Execution> {
-        let calls = policy.list_calls(state).into_iter();
-        let calls: Vec<_> = calls.map(|call| self.calls.insert_full(call).0 as u32).collect();
-        let initial_voter = self.insert_voter(voter.clone());
-        let initial = (initial_voter, self.executions.insert_full(Execution::default()).0);
-        let (mut visited, mut pending) = (FxHashSet::from_iter([initial]), vec![initial]);
-        let mut successors = FxHashMap::default();
-        while let Some((voter, execution)) = pending.pop() {
-            let transitions = successors
-                .entry(voter)
-                .or_insert_with(|| self.list_transitions(policy, voter, &calls));
-            for &(voter, vote) in transitions.iter() {
-                let successor = (
-                    voter,
-                    vote.map_or(execution, |vote| self.extend_execution(policy, execution, vote)),
+impl Executions {
+    /// Collects the executions of `graph`, restricted to `votes`.
+    ///
+    /// # Panics
+    ///
+    /// If an execution has two abort histories, unless `permits_two_histories`.
+    pub fn collect(
+        graph: &Graph,
+        votes: IndexSet<Statement, FxBuildHasher>,
+        permits_two_histories: bool,
+    ) -> Self {
+        assert!(votes.len() <= VoteMask::BITS as usize, "{} votes exceed a mask", votes.len());
+        let to_step = |output| match output {
+            Some(Output::Vote(vote)) => Execution {
+                votes: votes.get_index_of(&vote).map_or(0, |it| 1 << it),
+                history: None,
+            },
+            Some(Output::History(history)) => Execution { votes: 0, history: Some(history) },
+            None => Execution::default(),
+        };
+        let edges = graph.iter().map(|edges| edges.iter().map(|&(next, it)| (next, to_step(it))));
+        let edges: Vec<Vec<_>> = edges.map(Iterator::collect).collect();
+        let mut by_node = vec![Vec::new(); graph.len()];
+        by_node[0].push(Execution::default());
+        // Long executions come first, because they make the extension of short ones unnecessary.
+        let mut pending = BinaryHeap::from([(0, Reverse(0), Execution::default())]);
+        while let Some((_, Reverse(node), execution)) = pending.pop() {
+            if !by_node[node].contains(&execution) {
+                continue;
+            }
+            for &(next, step) in &edges[node] {
+                assert!(
+                    permits_two_histories || step.history.and(execution.history).is_none(),
+                    "a validator signed two abort histories"
                 );
-                if visited.insert(successor) {
-                    pending.push(successor);
+                let extended = Execution {
+                    votes: execution.votes | step.votes,
+                    history: step.history.or(execution.history),
+                };
+                if insert_maximal(&mut by_node[next], extended) {
+                    pending.push((extended.votes.count_ones(), Reverse(next), extended));
                 }
             }
         }
-        let indexes: BTreeSet<_> = visited.into_iter().map(|(_, execution)| execution).collect();
-        indexes.into_iter().map(|index| &self.executions[index]).collect()
+        Self { votes, maximal: select_maximal(by_node.into_iter().flatten()) }
     }
 
-    fn list_transitions(
+    /// Returns whether `honest_count` executions have each vote of `thresholds` that many times, and
+    /// satisfy `is_solution`. That gets their abort histories, or none unless `includes_histories`.
+    pub fn find_assignment(
+        &self,
+        honest_count: usize,
+        thresholds: &[(Statement, usize)],
+        includes_histories: bool,
+        mut is_solution: impl FnMut(&[HistoryIndex]) -> bool,
+    ) -> bool {
+        let mut miss_limits = [0; MAX_HONEST_COUNT];
+        for (vote, threshold) in thresholds.iter().filter(|(_, threshold)| *threshold > 0) {
+            let Some(index) = self.votes.get_index_of(vote) else { return false };
+            miss_limits[honest_count - threshold] |= 1 << index;
+        }
+        let required = miss_limits.iter().fold(0, |all, votes| all | votes);
+        let executions = select_maximal(self.maximal.iter().map(|execution| Execution {
+            votes: execution.votes & required,
+            history: execution.history.filter(|_| includes_histories),
+        }));
+        let is_solution = &mut is_solution;
+        AssignmentSearch { honest_count, miss_limits, histories: Vec::new(), is_solution }
+            .assign_next(0, &executions, [0; MAX_HONEST_COUNT])
+    }
+}
+
+impl<F: FnMut(&[HistoryIndex]) -> bool> AssignmentSearch<'_, F> {
+    /// The votes at index `i` of `missed` are missing from over `i` of the `assigned_count` executions.
+    fn assign_next(
         &mut self,
-        policy: &mut Policy,
-        voter: VoterIndex,
-        calls: &[u32],
-    ) -> Vec<Transition> {
-        let mut results = self.call_results.remove(&voter).unwrap_or_default();
-        let get_result =
-            |&call| *results.entry(call).or_insert_with(|| self.run_call(policy, voter, call));
-        let mut indexes: Vec<_> = calls.iter().map(get_result).collect();
-        self.call_results.insert(voter, results);
-        indexes.sort_unstable();
-        indexes.dedup();
-        indexes.into_iter().map(|index| self.transitions[index as usize]).collect()
-    }
-
-    /// Returns an index in `transitions`.
-    fn run_call(&mut self, policy: &mut Policy, index: VoterIndex, call: u32) -> u32 {
-        let mut voter = Cow::Borrowed(&self.voters[index]);
-        let vote = policy.apply_call(&mut voter, &self.calls[call as usize]).map(|message| {
-            if let VoteMessage::AbortHistory(signed) = message {
-                let index = policy.handovers.insert_history(policy.tree, signed.history.clone());
-                return SentVote::History(index.expect("an honest abort history is valid"));
+        assigned_count: usize,
+        executions: &[Execution],
+        missed: [VoteMask; MAX_HONEST_COUNT],
+    ) -> bool {
+        if assigned_count == self.honest_count {
+            return (self.is_solution)(&self.histories);
+        }
+        executions.iter().enumerate().any(|(index, execution)| {
+            let missed = std::array::from_fn(|count| {
+                let missed_once_less = count.checked_sub(1).map_or(!0, |it| missed[it]);
+                missed[count] | missed_once_less & !execution.votes
+            });
+            if missed.iter().zip(&self.miss_limits).any(|(missed, limit)| missed & limit != 0) {
+                return false;
             }
-            let Vote { kind, round, digest, .. } = message.get_vote().body;
-            let block = policy.tree.find_block(&digest).unwrap_or(ROOT);
-            SentVote::Statement(Statement { kind, round, block })
-        });
-        let transition = match voter {
-            Cow::Borrowed(_) => (index, vote),
-            Cow::Owned(voter) => (self.insert_voter(voter), vote),
-        };
-        self.transitions.insert_full(transition).0 as u32
-    }
-
-    fn insert_voter(&mut self, voter: Voter) -> VoterIndex {
-        self.voters.insert_full(voter.compute_state_digest(), voter).0
-    }
-
-    fn extend_execution(&mut self, policy: &Policy, index: usize, vote: SentVote) -> usize {
-        *self.extensions.entry((index, vote)).or_insert_with(|| {
-            let mut execution = self.executions[index].clone();
-            match vote {
-                SentVote::Statement(statement) => _ = execution.votes.insert(statement),
-                SentVote::History(history) => {
-                    let previous = execution.history.replace(history);
-                    // The execution that ends before a state loss still has the lost history.
-                    let is_permitted = previous.is_none()
-                        || policy.tree.bounds.loses_state
-                        || policy.mutation == Some(Mutation::UnsyncedSeal);
-                    assert!(is_permitted, "a validator signed two abort histories");
-                }
-            }
-            self.executions.insert_full(execution).0
+            let history_count = self.histories.len();
+            self.histories.extend(execution.history);
+            let is_found = self.assign_next(assigned_count + 1, &executions[index..], missed);
+            self.histories.truncate(history_count);
+            is_found
         })
     }
+}
+
+impl Execution {
+    fn includes_execution(self, other: Self) -> bool {
+        other.votes & !self.votes == 0 && other.history.is_none_or(|it| self.history == Some(it))
+    }
+}
+
+/// Returns whether no execution of `maximal` included `execution`, which then replaces those that it includes.
+fn insert_maximal(maximal: &mut Vec<Execution>, execution: Execution) -> bool {
+    let is_new = !maximal.iter().any(|other| other.includes_execution(execution));
+    if is_new {
+        maximal.retain(|&other| !execution.includes_execution(other));
+        maximal.push(execution);
+    }
+    is_new
+}
+
+fn select_maximal(executions: impl Iterator<Item = Execution>) -> Vec<Execution> {
+    let mut executions = Vec::from_iter(executions);
+    executions.sort_unstable();
+    executions.dedup();
+    let mut maximal = Vec::new();
+    executions.into_iter().rev().for_each(|execution| _ = insert_maximal(&mut maximal, execution));
+    maximal
 }

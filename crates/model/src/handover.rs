@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use indexmap::IndexMap;
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use kiravale_kernel::{AbortHistory, AbortedEpoch, InitHistory, SignedHistory, Verified};
 use kiravale_types::{Digest, Handover, ValidatorIndex, Vote, VoteKind};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use crate::HONEST_COUNT;
 use crate::certificates::{SignedCertificates, State, iter_optional, iter_vote_certificates};
+use crate::policy::Policy;
 use crate::tree::{BlockIndex, Tree};
 
 /// Identifies a valid abort history.
@@ -27,7 +27,47 @@ pub struct Handovers {
     /// Each valid history, as each validator of a quorum signs it. H2 reads only the blocks that a
     /// history names, so those are its key.
     histories: IndexMap<Digest, Vec<Verified<SignedHistory>>, FxBuildHasher>,
-    init_heads: FxHashMap<[HistoryIndex; HONEST_COUNT], InitHead>,
+    init_heads: FxHashMap<Vec<HistoryIndex>, InitHead>,
+}
+
+/// The results of H2 in one state of the search.
+pub struct InitHeads {
+    byzantine_histories: BTreeSet<HistoryIndex>,
+    by_honest_quorum: FxHashMap<Vec<HistoryIndex>, BTreeSet<InitHead>>,
+}
+
+impl InitHeads {
+    pub fn new(Policy { tree, handovers, certificates, .. }: &mut Policy, state: &State) -> Self {
+        let byzantine_histories = handovers.list_byzantine_histories(tree, certificates, state);
+        Self { byzantine_histories, by_honest_quorum: FxHashMap::default() }
+    }
+
+    /// Returns the result for the q - f histories of `honest_quorum` and any f others. A Byzantine
+    /// validator can copy any valid history, so this covers the quorums with more honest ones too.
+    pub fn find_all(
+        &mut self,
+        Policy { tree, handovers, .. }: &mut Policy,
+        honest_quorum: &[HistoryIndex],
+    ) -> &BTreeSet<InitHead> {
+        if !self.by_honest_quorum.contains_key(honest_quorum) {
+            let fault_limit = tree.consortium.committee.get_fault_limit();
+            let others = self.byzantine_histories.iter().copied();
+            let init_heads = others.combinations_with_replacement(fault_limit).map(|mut quorum| {
+                quorum.extend(honest_quorum);
+                handovers.find_init_head(tree, quorum)
+            });
+            self.by_honest_quorum.insert(honest_quorum.to_vec(), init_heads.collect());
+        }
+        &self.by_honest_quorum[honest_quorum]
+    }
+}
+
+/// Iterates over the sorted selections of q - f of the honest validators' `histories`.
+pub fn iter_honest_quorums(
+    tree: &Tree,
+    histories: &[HistoryIndex],
+) -> impl Iterator<Item = Vec<HistoryIndex>> + use<> {
+    histories.iter().copied().sorted_unstable().combinations(tree.get_honest_quorum())
 }
 
 impl Handovers {
@@ -46,8 +86,9 @@ impl Handovers {
         };
         for block in 0..tree.first_epoch_block_count {
             let index = handovers.insert_history(tree, tree.build_history(block));
-            let quorum = [index.expect("a path from the root is a valid history"); HONEST_COUNT];
-            handovers.init_histories.push(handovers.compute_init_history(quorum));
+            let index = index.expect("a path from the root is a valid history");
+            let quorum = vec![index; tree.consortium.committee.get_quorum()];
+            handovers.init_histories.push(handovers.compute_init_history(&quorum));
         }
         handovers
     }
@@ -62,7 +103,8 @@ impl Handovers {
             self.aborted.verify_history(Arc::new(SignedHistory { history: history.clone(), vote }))
         };
         *self.indexes.entry(digest).or_insert_with(|| {
-            let signed = (0..HONEST_COUNT as u16).map(sign_history).collect::<Option<_>>()?;
+            let signers = 0..tree.consortium.committee.get_quorum() as u16;
+            let signed = signers.map(sign_history).collect::<Option<_>>()?;
             let certified = [&history.commit, &history.prepare]
                 .map(|votes| votes.as_ref().map(|votes| votes.body.digest));
             let key = Digest::hash_value("model history", &(certified, &history.accepted));
@@ -72,7 +114,7 @@ impl Handovers {
 
     /// Returns the valid ones among all combinations of two existing certificates with a segment of
     /// a path, whether or not the segment starts at the commit certificate.
-    pub fn list_byzantine_histories(
+    fn list_byzantine_histories(
         &mut self,
         tree: &Tree,
         signed: &mut SignedCertificates,
@@ -94,16 +136,12 @@ impl Handovers {
             .collect()
     }
 
-    pub fn find_init_head(
-        &mut self,
-        tree: &Tree,
-        mut quorum: [HistoryIndex; HONEST_COUNT],
-    ) -> InitHead {
+    fn find_init_head(&mut self, tree: &Tree, mut quorum: Vec<HistoryIndex>) -> InitHead {
         quorum.sort_unstable();
         if let Some(&init_head) = self.init_heads.get(&quorum) {
             return init_head;
         }
-        let init_head = tree.find_block(&self.compute_init_history(quorum).get_head().1);
+        let init_head = tree.find_block(&self.compute_init_history(&quorum).get_head().1);
         *self.init_heads.entry(quorum).or_insert(init_head)
     }
 
@@ -113,10 +151,10 @@ impl Handovers {
         history.iter_chain(self.aborted.get_seal()).any(|(_, accepted)| accepted == hash)
     }
 
-    fn compute_init_history(&self, quorum: [HistoryIndex; HONEST_COUNT]) -> InitHistory {
+    fn compute_init_history(&self, quorum: &[HistoryIndex]) -> InitHistory {
         let get_history =
             |signer: ValidatorIndex| self.get_signed(quorum[signer.as_usize()], signer);
-        let signers = (0..HONEST_COUNT as u16).map(ValidatorIndex);
+        let signers = (0..quorum.len() as u16).map(ValidatorIndex);
         let handover = Handover {
             abort: (**self.aborted.get_certificate()).clone(),
             histories: signers

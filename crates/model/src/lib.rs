@@ -24,19 +24,22 @@
 mod certificates;
 mod earlier_epochs;
 mod executions;
+mod graph;
 mod handover;
 mod policy;
 mod search;
 mod set_change;
+mod thresholds;
 mod tree;
 
 pub use search::{Counterexample, Statistics, check_model};
 
-const HONEST_COUNT: usize = 3;
-
 /// The limits of a search.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::Args)]
 pub struct Bounds {
+    /// The number of validators, of which f are Byzantine.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(4..=7))]
+    pub validator_count: u8,
     /// The number of epochs: an optimistic one, a BFT one, and the first block after its seal.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
     pub epoch_count: u8,

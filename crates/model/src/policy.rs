@@ -13,9 +13,10 @@ use rustc_hash::FxHashMap;
 
 use crate::Mutation;
 use crate::certificates::{
-    Certificate, SignedCertificates, State, is_canonical, iter_optional, iter_vote_certificates,
+    Certificate, SignedCertificates, State, Statement, is_canonical, iter_optional,
+    iter_vote_certificates,
 };
-use crate::handover::Handovers;
+use crate::handover::{Handovers, HistoryIndex};
 use crate::tree::{BlockIndex, Node, ROOT, SIGNER, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -45,6 +46,13 @@ pub enum Call {
     Restart {
         has_blocks: bool,
     },
+}
+
+/// What a call makes the validator send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Output {
+    Vote(Statement),
+    History(HistoryIndex),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -149,8 +157,19 @@ impl<'a> Policy<'a> {
         calls
     }
 
-    /// Makes `call`, and returns the vote that `voter` then releases.
-    pub fn apply_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<VoteMessage> {
+    /// Makes `call`, and returns what `voter` then releases.
+    pub fn run_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<Output> {
+        let message = self.apply_call(voter, call)?;
+        if let VoteMessage::AbortHistory(signed) = message {
+            let index = self.handovers.insert_history(self.tree, signed.history.clone());
+            return Some(Output::History(index.expect("an honest abort history is valid")));
+        }
+        let Vote { kind, round, digest, .. } = message.get_vote().body;
+        let block = self.tree.find_block(&digest).unwrap_or(ROOT);
+        Some(Output::Vote(Statement { kind, round, block }))
+    }
+
+    fn apply_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<VoteMessage> {
         let (nodes, log) = (&self.tree.nodes, &mut SyncedLog);
         match *call {
             Call::VoteAccept(block) => {

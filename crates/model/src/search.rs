@@ -3,18 +3,20 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use itertools::Itertools;
 use kiravale_types::VoteKind;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
-use crate::certificates::{Certificate, State, Statement, is_canonical};
+use crate::certificates::{Certificate, State, is_canonical};
 use crate::earlier_epochs::run_earlier_epochs;
-use crate::executions::{Execution, Explorer};
-use crate::handover::{HistoryIndex, InitHead};
-use crate::policy::Policy;
+use crate::executions::Executions;
+use crate::graph::{Explorer, Graph};
+use crate::handover::{InitHeads, iter_honest_quorums};
+use crate::policy::{Output, Policy};
+use crate::thresholds::Thresholds;
 use crate::tree::{BlockIndex, ROOT, Tree};
-use crate::{Bounds, HONEST_COUNT, Mutation, Property};
+use crate::{Bounds, Mutation, Property};
 
 /// The size of a search that found no violation.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -38,19 +40,13 @@ pub struct Counterexample {
     pub steps: Vec<String>,
 }
 
-/// The abort history of each honest validator, if it has sent one.
-type HonestHistories = [Option<HistoryIndex>; HONEST_COUNT];
-
 /// What the validators can do with the certificates of one state.
 struct Analysis<'a, 'b> {
     policy: &'a mut Policy<'b>,
+    thresholds: &'a mut Thresholds,
     state: &'a State,
-    executions: Vec<&'a Execution>,
-    byzantine_histories: BTreeSet<HistoryIndex>,
-    /// The result of [`Statement::counts_retired_key`] for each vote of `executions`.
-    counts_retired_key: &'a FxHashMap<Statement, bool>,
-    /// The results of H2 for two honest histories and any third one.
-    init_heads: FxHashMap<(HistoryIndex, HistoryIndex), BTreeSet<InitHead>>,
+    executions: Executions,
+    init_heads: InitHeads,
 }
 
 /// Checks every [`Property`] in every reachable state.
@@ -69,6 +65,7 @@ pub fn check_model(
         (tree.create_voter(), tree)
     };
     let (policy, mut explorer) = (&mut Policy::new(tree, mutation), Explorer::default());
+    let thresholds = &mut Thresholds::new(mutation);
     // Each state has the certificates that led to it, in order.
     let mut states = IndexMap::<State, Vec<Certificate>, FxBuildHasher>::default();
     states.insert(
@@ -77,27 +74,11 @@ pub fn check_model(
     );
     let mut committed_block_counts = vec![0; bounds.epoch_count.into()];
     let mut index = 0;
-    let mut counts_retired_key = FxHashMap::default();
     while let Some((state, path)) = states.get_index(index) {
         let (state, path) = (&state.clone(), path.clone());
-        let executions = explorer.list_executions(policy, voter, state);
-        for &vote in
-            executions.iter().flat_map(|execution| &execution.votes).filter(|_| bounds.rotates_key)
-        {
-            counts_retired_key
-                .entry(vote)
-                .or_insert_with(|| vote.counts_retired_key(tree, mutation));
-        }
-        let byzantine_histories =
-            policy.handovers.list_byzantine_histories(tree, &mut policy.certificates, state);
-        let mut analysis = Analysis {
-            policy,
-            state,
-            executions,
-            byzantine_histories,
-            counts_retired_key: &counts_retired_key,
-            init_heads: FxHashMap::default(),
-        };
+        let calls = policy.list_calls(state);
+        let graph = explorer.build_graph(policy, voter, calls);
+        let mut analysis = Analysis::new(policy, thresholds, state, &graph);
         let (head, init_heads) = analysis.check_properties().map_err(|property| {
             let steps = path.iter().map(|certificate| certificate.format_description(tree));
             Counterexample { property, steps: steps.collect() }
@@ -125,7 +106,27 @@ pub fn check_model(
     })
 }
 
-impl Analysis<'_, '_> {
+impl<'a, 'b> Analysis<'a, 'b> {
+    fn new(
+        policy: &'a mut Policy<'b>,
+        thresholds: &'a mut Thresholds,
+        state: &'a State,
+        graph: &Graph,
+    ) -> Self {
+        let tree = policy.tree;
+        let votes = graph.iter().flatten().filter_map(|&(_, output)| match output? {
+            Output::Vote(vote) => Some(vote),
+            Output::History(_) => None,
+        });
+        let mut votes: IndexSet<_, FxBuildHasher> = votes.collect();
+        votes.retain(|vote| is_canonical(tree, state, vote.block));
+        let permits_two_histories =
+            tree.bounds.loses_state || policy.mutation == Some(Mutation::UnsyncedSeal);
+        let executions = Executions::collect(graph, votes, permits_two_histories);
+        let init_heads = InitHeads::new(policy, state);
+        Self { policy, thresholds, state, executions, init_heads }
+    }
+
     /// Returns the highest committed block, and the last block of each possible init history.
     fn check_properties(&mut self) -> Result<(BlockIndex, BTreeSet<BlockIndex>), Property> {
         let (tree, state) = (self.policy.tree, self.state);
@@ -149,17 +150,21 @@ impl Analysis<'_, '_> {
 
         let aborted_head =
             *committed.range(..tree.first_epoch_block_count).next_back().unwrap_or(&ROOT);
-        let assignments = self.list_assignments(state, true);
+        let (mut quorums, thresholds) = (BTreeSet::new(), self.thresholds.list_all(tree, state));
+        self.executions.find_assignment(tree.get_honest_count(), &thresholds, true, |histories| {
+            quorums.extend(iter_honest_quorums(tree, histories));
+            false
+        });
         let mut init_heads = BTreeSet::new();
-        for pair in assignments.into_iter().flat_map(iter_history_pairs).unique() {
-            for init_head in self.find_init_heads(pair).clone() {
+        for quorum in quorums {
+            for init_head in self.init_heads.find_all(self.policy, &quorum).clone() {
                 let init_head = init_head.filter(|&block| tree.is_extension(block, aborted_head));
                 let block = init_head.ok_or(Property::AbortOrder)?;
-                let has_block = |history| {
+                let has_block = |&history| {
                     self.policy.handovers.has_block(history, tree.nodes[block].state.head)
                 };
                 let is_accepted =
-                    certified.clone().contains(&block) || has_block(pair.0) || has_block(pair.1);
+                    certified.clone().contains(&block) || quorum.iter().any(has_block);
                 require_property(is_accepted, Property::InitOrder)?;
                 init_heads.insert(block);
             }
@@ -169,92 +174,32 @@ impl Analysis<'_, '_> {
 
     /// Lists the certificates that an honest validator can contribute to, up to sibling symmetry.
     fn list_candidates(&self, init_heads: BTreeSet<BlockIndex>) -> Vec<Certificate> {
-        let tree = self.policy.tree;
-        let votes = self.executions.iter().flat_map(|execution| &execution.votes);
-        let votes: Vec<Statement> = votes.copied().unique().collect();
-        let accept_votes = votes.iter().copied().filter(|vote| vote.kind == VoteKind::Accept);
-        (votes.iter().copied().map(Certificate::Quorum))
-            .chain(accept_votes.map(Certificate::Unanimous))
-            .chain(init_heads.into_iter().map(Certificate::InitHistory))
-            // n votes include q votes.
-            .filter(|it| !matches!(it, Certificate::Unanimous(vote) if !self.state.contains(&Certificate::Quorum(*vote))))
-            .filter(|certificate| is_canonical(tree, self.state, certificate.get_block()))
+        let (tree, state) = (self.policy.tree, self.state);
+        let votes = self.executions.votes.iter().copied();
+        // n votes include q votes.
+        let prepared = votes.clone().filter(|&vote| {
+            vote.kind == VoteKind::Accept && state.contains(&Certificate::Quorum(vote))
+        });
+        let init_heads = init_heads.into_iter().filter(|&block| is_canonical(tree, state, block));
+        (votes.map(Certificate::Quorum))
+            .chain(prepared.map(Certificate::Unanimous))
+            .chain(init_heads.map(Certificate::InitHistory))
             .collect()
     }
 
-    /// Returns whether three executions together yield every certificate of `target`.
+    /// Returns whether one execution per honest validator together yield every certificate of `target`.
     fn can_form(&mut self, target: &State) -> bool {
-        let init_heads: Vec<_> = target.iter().filter_map(|it| it.get_init_head()).collect();
-        self.list_assignments(target, !init_heads.is_empty()).into_iter().any(|histories| {
-            init_heads.iter().all(|&block| {
-                iter_history_pairs(histories)
-                    .any(|pair| self.find_init_heads(pair).contains(&Some(block)))
+        let Self { policy, thresholds, executions, init_heads, .. } = self;
+        let (tree, thresholds) = (policy.tree, thresholds.list_all(policy.tree, target));
+        let blocks: Vec<_> = target.iter().filter_map(|it| it.get_init_head()).collect();
+        let honest_count = tree.get_honest_count();
+        executions.find_assignment(honest_count, &thresholds, !blocks.is_empty(), |histories| {
+            blocks.iter().all(|&block| {
+                iter_honest_quorums(tree, histories)
+                    .any(|quorum| init_heads.find_all(policy, &quorum).contains(&Some(block)))
             })
         })
     }
-
-    /// Finds each assignment of executions to the honest validators that yields the votes of all
-    /// certificates in `target`. It returns their abort histories, which are `None` unless
-    /// `includes_histories`.
-    fn list_assignments(&self, target: &State, includes_histories: bool) -> Vec<HonestHistories> {
-        // Bit `i` of a mask stands for `votes[i]`.
-        let votes: Vec<_> = target.iter().filter_map(|it| it.get_statement()).collect();
-        let build_mask = |is_set: &dyn Fn(&Statement) -> bool| {
-            votes.iter().rfold(0u64, |mask, vote| mask << 1 | u64::from(is_set(vote)))
-        };
-        let is_threshold_low = self.policy.mutation == Some(Mutation::LowUnanimousThreshold);
-        let unanimous = build_mask(&|&vote| {
-            !is_threshold_low && target.contains(&Certificate::Unanimous(vote))
-        });
-        let all = build_mask(&|_| true);
-        let needs_one_vote = build_mask(&|vote| self.counts_retired_key.get(vote) == Some(&true));
-        let contributions = self.executions.iter().map(|execution| {
-            (
-                build_mask(&|vote| execution.votes.contains(vote)),
-                execution.history.filter(|_| includes_histories),
-            )
-        });
-        // An execution adds nothing beside one with the same history and a superset of its votes.
-        let mut maximal = Vec::new();
-        for (mask, history) in contributions.collect::<BTreeSet<_>>().into_iter().rev() {
-            if !maximal
-                .iter()
-                .any(|&(other, other_history)| (mask & other, history) == (mask, other_history))
-            {
-                maximal.push((mask, history));
-            }
-        }
-        let mut assignments = Vec::new();
-        for (first, &(a, history_a)) in maximal.iter().enumerate() {
-            for (second, &(b, history_b)) in maximal.iter().enumerate().skip(first) {
-                for &(c, history_c) in &maximal[second..] {
-                    let certified = a & b | a & c | b & c | (a | b | c) & needs_one_vote;
-                    if certified == all && a & b & c & unanimous == unanimous {
-                        assignments.push([history_a, history_b, history_c]);
-                    }
-                }
-            }
-        }
-        assignments
-    }
-
-    /// The Byzantine validator can copy any valid history, so this covers three honest ones too.
-    fn find_init_heads(
-        &mut self,
-        (first, second): (HistoryIndex, HistoryIndex),
-    ) -> &BTreeSet<InitHead> {
-        let Policy { tree, handovers, .. } = &mut *self.policy;
-        self.init_heads.entry((first, second)).or_insert_with(|| {
-            let quorums = self.byzantine_histories.iter().map(|&third| [first, second, third]);
-            quorums.map(|quorum| handovers.find_init_head(tree, quorum)).collect()
-        })
-    }
-}
-
-fn iter_history_pairs(
-    [a, b, c]: HonestHistories,
-) -> impl Iterator<Item = (HistoryIndex, HistoryIndex)> {
-    [(a, b), (a, c), (b, c)].into_iter().filter_map(|(x, y)| x.min(y).zip(x.max(y)))
 }
 
 fn require_property(holds: bool, property: Property) -> Result<(), Property> {

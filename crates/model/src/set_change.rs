@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use kiravale_kernel::Verified;
 use kiravale_kernel::seal::get_seed_input;
 use kiravale_types::fixtures::TestConsortium;
@@ -14,7 +14,6 @@ use kiravale_types::{
     SecretKey, SignedByMany, Timestamp, ValidatorIndex, Vote,
 };
 
-use crate::HONEST_COUNT;
 use crate::tree::SIGNER;
 
 const BYZANTINE_INDEX: ValidatorIndex = ValidatorIndex(0);
@@ -64,18 +63,19 @@ pub fn build_next_consortium(
     next
 }
 
-/// Returns whether the new set accepts a certificate of one honest vote, that of its Byzantine member,
-/// and that of the retired key under any index.
+/// Returns whether the new set accepts a certificate of q - 1 votes of its own members, and that of the
+/// retired key under any index.
 pub fn can_retired_key_vote(previous: &TestConsortium, next: &TestConsortium, vote: Vote) -> bool {
     let retired_signature = previous.sign(vote, BYZANTINE_INDEX).signature;
-    let last_index = HONEST_COUNT as u16;
-    iproduct!(1..=last_index, 0..=last_index + 1).any(|(honest_index, claimed_index)| {
-        let signers = [ValidatorIndex(honest_index), BYZANTINE_INDEX];
-        let mut signatures = Vec::from(signers.map(|it| (it, next.sign(vote, it).signature)));
+    let committee = &next.committee;
+    let signers = committee.iter_validators().combinations(committee.get_quorum() - 1);
+    iproduct!(signers, 0..=committee.get_size() as u16).any(|(signers, claimed_index)| {
+        let sign_vote = |signer| (signer, next.sign(vote, signer).signature);
+        let mut signatures = Vec::from_iter(signers.into_iter().map(sign_vote));
         signatures.push((ValidatorIndex(claimed_index), retired_signature));
         signatures.sort_by_key(|&(index, _)| index);
         let votes = SignedByMany { signatures: signatures.into_iter().collect(), body: vote };
-        Verified::verify_certificate(&next.committee, votes.into()).is_some()
+        Verified::verify_certificate(committee, votes.into()).is_some()
     })
 }
 

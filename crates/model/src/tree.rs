@@ -11,10 +11,10 @@ use kiravale_types::{
     Timestamp, ValidatorIndex, View, VrfInput,
 };
 
+use crate::Bounds;
 use crate::set_change::{
     approve_set_change, build_next_consortium, build_set_change, certify_set_change,
 };
-use crate::{Bounds, HONEST_COUNT};
 
 /// The first modeled epoch. Certificates of an earlier optimistic epoch exist.
 const FIRST_EPOCH: Epoch = Epoch(3);
@@ -66,7 +66,7 @@ impl Node {
 
 impl Tree {
     pub fn new(bounds: Bounds) -> Self {
-        let consortium = TestConsortium::new(HONEST_COUNT + 1, 0);
+        let consortium = TestConsortium::new(bounds.validator_count.into(), 0);
         let mut root = build_root(&consortium);
         if bounds.changes_set {
             approve_set_change(&consortium, Arc::make_mut(&mut root.state), bounds.rotates_key);
@@ -99,6 +99,16 @@ impl Tree {
     pub fn find_signer(&self, committee: &Committee) -> (ValidatorIndex, ValidatorKey) {
         let key = self.consortium.validator_keys[SIGNER.as_usize()].clone();
         (committee.find_validator(&key.get_public_key()).expect("it is in every set"), key.into())
+    }
+
+    /// Returns n - f, the number of honest validators.
+    pub fn get_honest_count(&self) -> usize {
+        self.consortium.committee.get_size() - self.consortium.committee.get_fault_limit()
+    }
+
+    /// Returns q - f, the number of honest validators that complete a quorum.
+    pub fn get_honest_quorum(&self) -> usize {
+        self.consortium.committee.get_quorum() - self.consortium.committee.get_fault_limit()
     }
 
     pub fn get_first_epoch(&self) -> Epoch {
@@ -160,7 +170,8 @@ impl Tree {
     /// Returns the handover that names a quorum of the histories of [`Tree::build_history`].
     pub fn build_handover(&self, init_head: BlockIndex) -> Handover {
         let digest = self.build_history(init_head).compute_digest();
-        let signers = self.consortium.committee.iter_validators().take(HONEST_COUNT);
+        let committee = &self.consortium.committee;
+        let signers = committee.iter_validators().take(committee.get_quorum());
         let histories = signers.map(|signer| (signer, digest)).collect();
         Handover { abort: self.sign_abort_certificate(), histories }
     }
@@ -206,8 +217,9 @@ impl Tree {
             self.nodes[early_block].is_valid = false;
         } else if self.bounds.epoch_count > 2 {
             // S3: a seal that lacks one Match.
-            self.add_invalid_block(parent, Some(self.sign_seal(parent, HONEST_COUNT)));
-            let entry = Some(self.sign_seal(parent, HONEST_COUNT + 1));
+            let match_count = self.consortium.committee.get_size();
+            self.add_invalid_block(parent, Some(self.sign_seal(parent, match_count - 1)));
+            let entry = Some(self.sign_seal(parent, match_count));
             let seal = self.add_siblings(parent, self.get_bft_epoch(), entry, 1)[0];
             // B8: a block of the sealed epoch.
             self.add_invalid_block(seal, None);

@@ -4,6 +4,7 @@
 use kiravale_model::{Bounds, Mutation, Property, check_model};
 
 const OPTIMISTIC: Bounds = Bounds {
+    validator_count: 4,
     epoch_count: 1,
     depth: 2,
     branch_count: 2,
@@ -25,6 +26,7 @@ const ROTATION: Bounds = Bounds { rotates_key: true, ..SET_CHANGE };
 #[track_caller]
 fn assert_no_violation(bounds: Bounds, committed_block_counts: &[usize]) {
     let statistics = check_model(bounds, None).unwrap_or_else(|execution| panic!("{execution}"));
+    println!("{bounds:?}: {statistics:?}");
     assert_eq!(statistics.committed_block_counts, committed_block_counts, "{statistics:?}");
 }
 
