@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 
-use crate::certificates::Statement;
+use crate::certificates::Endorsement;
 use crate::graph::Graph;
 use crate::handover::HistoryIndex;
 use crate::policy::Output;
@@ -19,8 +19,8 @@ type VoteMask = u128;
 
 /// The executions that no other one includes.
 pub struct Executions {
-    /// The votes that can be part of a certificate. The executions omit all others.
-    pub votes: IndexSet<Statement, FxBuildHasher>,
+    /// The votes and attestations that can be part of a certificate. The executions omit all others.
+    votes: IndexSet<Endorsement, FxBuildHasher>,
     maximal: Vec<Execution>,
 }
 
@@ -49,17 +49,14 @@ impl Executions {
     /// If an execution has two abort histories, unless `permits_two_histories`.
     pub fn collect(
         graph: &Graph,
-        votes: IndexSet<Statement, FxBuildHasher>,
+        votes: IndexSet<Endorsement, FxBuildHasher>,
         permits_two_histories: bool,
     ) -> Self {
         assert!(votes.len() <= VoteMask::BITS as usize, "{} votes exceed a mask", votes.len());
-        let to_step = |output| match output {
-            Some(Output::Vote(vote)) => Execution {
-                votes: votes.get_index_of(&vote).map_or(0, |it| 1 << it),
-                history: None,
-            },
-            Some(Output::History(history)) => Execution { votes: 0, history: Some(history) },
-            None => Execution::default(),
+        let get_mask = |vote: Endorsement| votes.get_index_of(&vote).map_or(0, |index| 1 << index);
+        let to_step = |output: Option<Output>| Execution {
+            votes: output.iter().flat_map(|it| it.iter_endorsements()).map(get_mask).sum(),
+            history: if let Some(Output::History(history)) = output { Some(history) } else { None },
         };
         let edges = graph.iter().map(|edges| edges.iter().map(|&(next, it)| (next, to_step(it))));
         let edges: Vec<Vec<_>> = edges.map(Iterator::collect).collect();
@@ -93,12 +90,12 @@ impl Executions {
     pub fn find_assignment(
         &self,
         honest_count: usize,
-        thresholds: &[(Statement, usize)],
+        thresholds: &[(Endorsement, usize)],
         includes_histories: bool,
         mut is_solution: impl FnMut(&[HistoryIndex]) -> bool,
     ) -> bool {
         let mut miss_limits = [0; MAX_HONEST_COUNT];
-        for (vote, threshold) in thresholds.iter().filter(|(_, threshold)| *threshold > 0) {
+        for (vote, threshold) in thresholds {
             let Some(index) = self.votes.get_index_of(vote) else { return false };
             miss_limits[honest_count - threshold] |= 1 << index;
         }

@@ -29,8 +29,10 @@ struct VoterNode {
     voter: Voter,
     /// The calls that were made in this state.
     completed_calls: CallSet,
-    /// Those of them that changed the state or had an output.
-    transitions: Vec<(CallIndex, VoterIndex, Option<Output>)>,
+    /// Each call that changed the state or had an output, with the result.
+    transitions: Vec<(Call, VoterIndex, Option<Output>)>,
+    /// Each index of a call that leads to a transition, with the index of that transition.
+    triggers: Vec<(u32, u32)>,
 }
 
 /// A bit set of indexes into [`Explorer::calls`].
@@ -54,14 +56,14 @@ impl Explorer {
         let mut reached = IndexSet::<VoterIndex, FxBuildHasher>::from_iter([initial]);
         let mut graph = Graph::new();
         while let Some(&index) = reached.get_index(graph.len()) {
-            for call in self.voters[index].completed_calls.insert_all(&enabled) {
-                self.run_call(policy, index, call);
-            }
-            let transitions = self.voters[index].transitions.iter();
-            let mut edges: Vec<_> = transitions
-                .filter(|(call, ..)| enabled.contains(*call))
-                .map(|&(_, next, output)| (reached.insert_full(next).0, output))
-                .collect();
+            let calls = self.voters[index].completed_calls.insert_all(&enabled);
+            self.run_calls(policy, index, calls);
+            let VoterNode { transitions, triggers, .. } = &self.voters[index];
+            let triggers = triggers.iter().filter(|&&(call, _)| enabled.contains(call as usize));
+            let mut edges = Vec::from_iter(triggers.map(|&(_, transition)| {
+                let (_, next, output) = transitions[transition as usize];
+                (reached.insert_full(next).0, output)
+            }));
             edges.sort_unstable();
             edges.dedup();
             graph.push(edges);
@@ -69,17 +71,45 @@ impl Explorer {
         graph
     }
 
-    fn run_call(&mut self, policy: &mut Policy, index: VoterIndex, call: CallIndex) {
-        self.call_count += 1;
-        let mut voter = Cow::Borrowed(&self.voters[index].voter);
-        let output = policy.run_call(&mut voter, &self.calls[call]);
+    fn run_calls(&mut self, policy: &mut Policy, index: VoterIndex, calls: Vec<CallIndex>) {
+        self.call_count += calls.len();
+        let mut ineffective = Vec::new();
+        for trigger in calls {
+            let expanded = policy.expand_call(&self.voters[index].voter, self.calls[trigger]);
+            for call in expanded.into_iter().flatten() {
+                if ineffective.contains(&call) {
+                    continue;
+                }
+                match self.find_transition(policy, index, call) {
+                    Some(found) => self.voters[index].triggers.push((trigger as u32, found as u32)),
+                    None => ineffective.push(call),
+                }
+            }
+        }
+    }
+
+    /// Returns an index into [`VoterNode::transitions`], unless `call` has no effect.
+    fn find_transition(
+        &mut self,
+        policy: &mut Policy,
+        index: VoterIndex,
+        call: Call,
+    ) -> Option<usize> {
+        let VoterNode { voter, transitions, .. } = &self.voters[index];
+        if let Some(known) = transitions.iter().position(|transition| transition.0 == call) {
+            return Some(known);
+        }
+        let mut voter = Cow::Borrowed(voter);
+        let output = policy.run_call(&mut voter, call);
         let next = match voter {
             Cow::Borrowed(_) => index,
             Cow::Owned(voter) => self.insert_voter(voter),
         };
-        if next != index || output.is_some() {
-            self.voters[index].transitions.push((call, next, output));
-        }
+        (next != index || output.is_some()).then(|| {
+            let transitions = &mut self.voters[index].transitions;
+            transitions.push((call, next, output));
+            transitions.len() - 1
+        })
     }
 
     fn insert_voter(&mut self, voter: Voter) -> VoterIndex {
@@ -89,6 +119,7 @@ impl Explorer {
             voter,
             completed_calls: CallSet::default(),
             transitions: Vec::new(),
+            triggers: Vec::new(),
         });
         index
     }

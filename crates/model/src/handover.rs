@@ -76,7 +76,7 @@ impl Handovers {
             &tree.consortium.committee,
             tree.sign_abort_certificate().into(),
         )
-        .and_then(|certificate| tree.create_voter().abort_epoch(certificate));
+        .and_then(|certificate| tree.create_optimistic_voter().abort_epoch(certificate));
         let mut handovers = Self {
             aborted: aborted.expect("a fault report aborts the first epoch"),
             init_histories: Vec::new(),

@@ -21,12 +21,14 @@
 //! Retired keys can certify any seal, so the set that each proposed seal opens always exists.
 //! Liveness, the rejoin in BFT mode (D4) and reconstruction (D6) are not modeled.
 
+mod attestations;
 mod certificates;
 mod earlier_epochs;
 mod executions;
 mod graph;
 mod handover;
 mod policy;
+mod proposals;
 mod search;
 mod set_change;
 mod thresholds;
@@ -55,6 +57,12 @@ pub struct Bounds {
     /// The number of views of a term (B9).
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=5))]
     pub term_length: u8,
+    /// Adds header votes, separate attestations, and blocks that nobody can build (C1 to C4).
+    #[arg(long)]
+    pub votes_on_headers: bool,
+    /// Leaves the first epoch empty, so that the BFT epoch needs no handover, as at the start of a set.
+    #[arg(long, conflicts_with_all = ["depth", "follows_abort", "loses_state"])]
+    pub starts_in_bft_mode: bool,
     /// Starts after an abort, a handover and a seal, with the votes of those two epochs.
     #[arg(long)]
     pub follows_abort: bool,
@@ -80,6 +88,8 @@ pub enum Mutation {
     ForgottenCommitVote,
     /// D1: a restart loses the last notarize vote.
     ForgottenNotarizeVote,
+    /// D1, C1: a restart loses the last header vote.
+    ForgottenHeaderVote,
     /// D1: a restart loses the last finalize vote.
     ForgottenFinalizeVote,
     /// D1: a restart loses the last nullify vote.
@@ -102,6 +112,10 @@ pub enum Property {
     AbortOrder,
     /// An honest validator has accepted every init history.
     InitOrder,
-    /// No certificate names a block that breaks H1, B8, S3 or G4.
+    /// No certificate names a block that breaks L4, H1, B8, S3 or G4, or a descendant of one.
     BlockValidity,
+    /// Every notarized head and all its ancestors have passed the full check at an honest validator.
+    FullCheck,
+    /// At least m - f honest validators have built and stored every notarized head and its ancestors.
+    Storage,
 }

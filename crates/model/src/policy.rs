@@ -1,11 +1,10 @@
 //! The nondeterministic policy: every call that it can make, and the kernel's response.
 
 use std::borrow::Cow;
-use std::sync::Arc;
 
 use itertools::iproduct;
 use kiravale_kernel::{
-    BftProposal, CertifiedViews, OptimisticProposal, Parent, SyncTicket, Verified, VoteLog,
+    CertifiedViews, OptimisticProposal, SyncTicket, Verified, ViewCertificate, VoteLog,
     VoteMessage, Voter,
 };
 use kiravale_types::{View, Vote, VoteCertificate, VoteKind};
@@ -13,13 +12,14 @@ use rustc_hash::FxHashMap;
 
 use crate::Mutation;
 use crate::certificates::{
-    Certificate, SignedCertificates, State, Statement, is_canonical, iter_optional,
+    Certificate, Endorsement, SignedCertificates, State, Statement, is_canonical, iter_optional,
     iter_vote_certificates,
 };
 use crate::handover::{Handovers, HistoryIndex};
+use crate::proposals::{CheckIndex, Proposal, Proposals, SigningRequest, list_justified_proposals};
 use crate::tree::{BlockIndex, Node, ROOT, SIGNER, Tree};
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Call {
     VoteAccept(BlockIndex),
     SequenceBlock(BlockIndex),
@@ -30,10 +30,9 @@ pub enum Call {
     SignAbortHistory {
         commit: Option<Certificate>,
     },
-    VoteNotarize {
-        proposal: Proposal,
-        certificates: Vec<Certificate>,
-    },
+    /// Changes no state, but permits further calls: [`Policy::expand_call`].
+    CheckProposal(CheckIndex),
+    Sign(SigningRequest),
     VoteFinalize(Certificate),
     VoteNullify(View),
     InsertFinalization(Certificate),
@@ -49,18 +48,17 @@ pub enum Call {
 }
 
 /// What a call makes the validator send.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Output {
+    /// Any vote but a notarize vote. The statement of a header vote has the kind `Notarize`.
     Vote(Statement),
+    /// A notarize vote if `is_vote`. `checks_block` is false for an empty proposal.
+    Attestation {
+        statement: Statement,
+        is_vote: bool,
+        checks_block: bool,
+    },
     History(HistoryIndex),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Proposal {
-    pub parent_view: View,
-    pub view: View,
-    pub head: BlockIndex,
-    pub has_block: bool,
 }
 
 pub struct Policy<'a> {
@@ -69,16 +67,34 @@ pub struct Policy<'a> {
     pub certificates: SignedCertificates,
     pub handovers: Handovers,
     sequenced_blocks: FxHashMap<BlockIndex, OptimisticProposal>,
-    proposals: FxHashMap<Proposal, Verified<BftProposal>>,
+    proposals: Proposals,
 }
 
 /// A log in which each record is durable at once. A vote that is lost before its sync was never sent.
-struct SyncedLog;
+pub struct SyncedLog;
+
+impl Output {
+    pub fn iter_endorsements(self) -> impl Iterator<Item = Endorsement> {
+        let endorsements = match self {
+            Self::Vote(statement) => [Some(Endorsement::Vote(statement)), None],
+            Self::Attestation { statement, is_vote, .. } => [
+                is_vote.then_some(Endorsement::Vote(statement)),
+                Some(Endorsement::Attestation(statement)),
+            ],
+            Self::History(_) => [None, None],
+        };
+        endorsements.into_iter().flatten()
+    }
+}
 
 impl VoteLog for SyncedLog {
-    fn append_certificate(&mut self, _: &Verified<VoteCertificate>) {}
+    fn append_certificate(&mut self, _: &ViewCertificate) {}
 
     fn append_vote(&mut self, _: &VoteMessage) -> SyncTicket {
+        SyncTicket(0)
+    }
+
+    fn request_sync(&mut self) -> SyncTicket {
         SyncTicket(0)
     }
 
@@ -95,20 +111,19 @@ impl<'a> Policy<'a> {
             certificates: SignedCertificates::default(),
             handovers: Handovers::new(tree),
             sequenced_blocks: FxHashMap::default(),
-            proposals: FxHashMap::default(),
+            proposals: Proposals::default(),
         }
     }
 
     /// Lists the calls whose arguments exist in `state`, whether or not the kernel permits them.
-    pub fn list_calls(&self, state: &State) -> Vec<Call> {
+    pub fn list_calls(&mut self, state: &State) -> Vec<Call> {
         let (tree, certificates) = (self.tree, iter_vote_certificates(state));
         // Abort histories tell blocks of the first epoch apart even without a certificate.
         let blocks = (1..tree.nodes.len()).filter(|&block| {
             block < tree.first_epoch_block_count || is_canonical(tree, state, block)
         });
-        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) = blocks.partition(|&block| {
-            tree.nodes[block].block.header.epoch == tree.get_voting_epoch(block)
-        });
+        let (bft_blocks, optimistic_blocks): (Vec<_>, Vec<_>) =
+            blocks.partition(|&block| tree.is_bft_block(block));
         let mut calls = vec![Call::VoteCommit, Call::AbortEpoch];
         calls.extend([false, true].map(|has_blocks| Call::Restart { has_blocks }));
         let seals = bft_blocks.iter().filter(|&&block| tree.nodes[block].next_set.is_some());
@@ -126,52 +141,50 @@ impl<'a> Policy<'a> {
         if tree.bounds.epoch_count == 1 {
             return calls;
         }
-        let has_kind = |certificate: &Certificate, kind| {
-            certificate.get_statement().is_some_and(|it| it.kind == kind)
-        };
-        let nullifications = certificates.filter(|it| has_kind(it, VoteKind::Nullify));
-        let view_count = u64::from(tree.bounds.view_count);
-        calls.extend((1..=view_count).map(View).map(Call::VoteNullify));
-        for parent_view in 0..view_count {
-            // One certificate, or none, justifies the parent. That of view 0 is an init history.
-            let justifications = state.iter().copied().filter(|it| {
-                let round = it.get_statement().map(|statement| statement.round);
-                round.or(it.get_init_head().map(|_| 0)) == Some(parent_view)
-                    && !has_kind(it, VoteKind::Nullify)
-            });
-            for (view, &head, has_block, justification) in iproduct!(
-                parent_view + 1..=view_count,
-                &bft_blocks,
-                [false, true],
-                iter_optional(justifications)
-            ) {
-                if view > 1 && tree.get_voting_epoch(head) > tree.get_bft_epoch() {
-                    continue;
-                }
-                let proposal =
-                    Proposal { parent_view: View(parent_view), view: View(view), head, has_block };
-                let certificates = nullifications.clone().chain(justification).collect();
-                calls.push(Call::VoteNotarize { proposal, certificates });
-            }
-        }
+        let views = (1..=u64::from(tree.bounds.view_count)).map(View);
+        calls.extend(views.map(Call::VoteNullify));
+        // An empty proposal can also name a block of the first epoch.
+        let earlier_blocks =
+            (0..tree.first_epoch_block_count).filter(|_| tree.bounds.votes_on_headers);
+        let heads = Vec::from_iter(earlier_blocks.chain(bft_blocks));
+        let proposals = list_justified_proposals(tree, state, &heads);
+        calls.extend(proposals.into_iter().map(|proposal| self.build_check(proposal)));
         calls
     }
 
+    /// Returns the call that checks a proposal with the given certificates.
+    pub fn build_check(&mut self, proposal: (Proposal, Vec<Certificate>)) -> Call {
+        Call::CheckProposal(self.proposals.insert_check(
+            self.tree,
+            &mut self.certificates,
+            proposal,
+        ))
+    }
+
+    /// Returns the requests that a check permits, or any other `call` itself. Many checks permit the
+    /// same request, which the search then makes once.
+    pub fn expand_call(&mut self, voter: &Voter, call: Call) -> [Option<Call>; 3] {
+        let Call::CheckProposal(index) = call else { return [Some(call), None, None] };
+        let arguments = (self.tree, &self.handovers.init_histories[..]);
+        self.proposals.run_check(arguments, voter, index).map(|request| request.map(Call::Sign))
+    }
+
     /// Makes `call`, and returns what `voter` then releases.
-    pub fn run_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<Output> {
+    pub fn run_call(&mut self, voter: &mut Cow<Voter>, call: Call) -> Option<Output> {
+        if let Call::Sign(request) = call {
+            return self.proposals.run_request(self.tree, voter, request);
+        }
         let message = self.apply_call(voter, call)?;
         if let VoteMessage::AbortHistory(signed) = message {
             let index = self.handovers.insert_history(self.tree, signed.history.clone());
             return Some(Output::History(index.expect("an honest abort history is valid")));
         }
-        let Vote { kind, round, digest, .. } = message.get_vote().body;
-        let block = self.tree.find_block(&digest).unwrap_or(ROOT);
-        Some(Output::Vote(Statement { kind, round, block }))
+        Some(Output::Vote(decode_statement(self.tree, &message.get_vote().body)))
     }
 
-    fn apply_call(&mut self, voter: &mut Cow<Voter>, call: &Call) -> Option<VoteMessage> {
+    fn apply_call(&mut self, voter: &mut Cow<Voter>, call: Call) -> Option<VoteMessage> {
         let (nodes, log) = (&self.tree.nodes, &mut SyncedLog);
-        match *call {
+        match call {
             Call::VoteAccept(block) => {
                 let proposal = voter.verify_sequenced_block(self.sign_sequenced_block(block))?;
                 voter.to_mut().vote_accept(log, &proposal, &nodes[block].state);
@@ -200,11 +213,13 @@ impl<'a> Policy<'a> {
                 let commit = commit.and_then(|commit| self.get_signed(commit));
                 voter.to_mut().sign_abort_history(log, &self.handovers.aborted, commit.as_ref());
             }
-            Call::VoteNotarize { proposal, ref certificates } => {
-                self.request_notarize_vote(voter, proposal, certificates)?
-            }
+            Call::CheckProposal(_) | Call::Sign(_) => return None,
             Call::VoteFinalize(certificate) => {
-                let views = self.collect_views(voter, certificate.get_block(), &[certificate]);
+                let views = self.certificates.collect_views(
+                    self.tree,
+                    certificate.get_block(),
+                    &[certificate],
+                );
                 voter.to_mut().vote_finalize(log, &views, View(certificate.get_statement()?.round));
             }
             Call::VoteNullify(view) => {
@@ -231,48 +246,6 @@ impl<'a> Policy<'a> {
 
     pub fn get_signed(&mut self, certificate: Certificate) -> Option<Verified<VoteCertificate>> {
         self.certificates.get_signed(self.tree, certificate)
-    }
-
-    fn request_notarize_vote(
-        &mut self,
-        voter: &mut Cow<Voter>,
-        proposal: Proposal,
-        certificates: &[Certificate],
-    ) -> Option<()> {
-        let (tree, views) = (self.tree, self.collect_views(voter, proposal.head, certificates));
-        let init_head = certificates.iter().find_map(|certificate| certificate.get_init_head());
-        // The policy passes the state that the proposal extends, or the one that the kernel expects.
-        let named_parent =
-            tree.nodes[proposal.head].path.iter().nth_back(proposal.has_block.into());
-        let expected_parent =
-            match voter.find_parent(&views, (proposal.parent_view, proposal.view)).ok()? {
-                Parent::Block(hash) => tree.find_block(&hash),
-                Parent::InitHistory => init_head,
-            };
-        let signed = self.sign_proposal(proposal);
-        let init_history = init_head.map(|block| &self.handovers.init_histories[block]);
-        let justified = named_parent.into_iter().chain(&expected_parent).find_map(|&parent| {
-            voter.check_proposal(&views, &signed, &tree.nodes[parent].state, init_history).ok()
-        })?;
-        let built = &tree.nodes[proposal.head].state;
-        voter.to_mut().vote_notarize(&mut SyncedLog, justified, built).then_some(())
-    }
-
-    /// A finalization among `certificates` does not change `voter`: that is a call of its own.
-    fn collect_views(
-        &mut self,
-        voter: &Voter,
-        block: BlockIndex,
-        certificates: &[Certificate],
-    ) -> CertifiedViews {
-        let mut views = CertifiedViews::new(voter, self.tree.get_voting_epoch(block));
-        for certificate in certificates.iter().filter_map(|&it| self.get_signed(it)) {
-            if certificate.body.kind == VoteKind::Finalize {
-                views.insert_finalization(&mut voter.clone(), &certificate);
-            }
-            views.insert_certificate(&mut SyncedLog, certificate);
-        }
-        views
     }
 
     /// Returns `None` unless the block of `certificate` can hold a Rejoin that follows every vote of
@@ -303,6 +276,7 @@ impl<'a> Policy<'a> {
             Some(Mutation::ForgottenAcceptVote) => Some(VoteKind::Accept),
             Some(Mutation::ForgottenCommitVote) => Some(VoteKind::Commit),
             Some(Mutation::ForgottenNotarizeVote) => Some(VoteKind::Notarize),
+            Some(Mutation::ForgottenHeaderVote) => Some(VoteKind::Header),
             Some(Mutation::ForgottenFinalizeVote) => Some(VoteKind::Finalize),
             Some(Mutation::ForgottenNullifyVote) => Some(VoteKind::Nullify),
             Some(
@@ -346,20 +320,10 @@ impl<'a> Policy<'a> {
         };
         self.sequenced_blocks.entry(index).or_insert_with(sign_block).clone()
     }
+}
 
-    fn sign_proposal(&mut self, proposal: Proposal) -> Verified<BftProposal> {
-        let sign_fields = || {
-            let Proposal { parent_view, view, head, has_block } = proposal;
-            let epoch = self.tree.get_voting_epoch(head);
-            let (node, consortium) = (&self.tree.nodes[head], self.tree.get_consortium(epoch));
-            let (head, block) = (node.state.head, has_block.then(|| node.block.clone()));
-            let digest = BftProposal::compute_digest(parent_view, head, has_block, None);
-            let vote = Vote { kind: VoteKind::Propose, epoch, round: view.0, digest };
-            let vote = consortium.sign(vote, self.tree.find_signer(&consortium.committee).0);
-            let signed = Arc::new(BftProposal { parent_view, head, block, vrf_proof: None, vote });
-            Verified::verify_proposal(&consortium.committee, signed)
-                .expect("`vote` covers the fields")
-        };
-        self.proposals.entry(proposal).or_insert_with(sign_fields).clone()
-    }
+/// Returns the compact form of `vote`.
+pub fn decode_statement(tree: &Tree, vote: &Vote) -> Statement {
+    let block = tree.find_block(&vote.digest).unwrap_or(ROOT);
+    Statement { kind: vote.kind, round: vote.round, block }
 }

@@ -6,9 +6,12 @@ use std::fmt;
 use indexmap::{IndexMap, IndexSet};
 use itertools::Itertools;
 use kiravale_types::VoteKind;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::certificates::{Certificate, State, is_canonical};
+use crate::attestations::check_attestations;
+use crate::certificates::{
+    Certificate, Endorsement, State, Statement, is_canonical, iter_notarized_blocks,
+};
 use crate::earlier_epochs::run_earlier_epochs;
 use crate::executions::Executions;
 use crate::graph::{Explorer, Graph};
@@ -45,6 +48,8 @@ struct Analysis<'a, 'b> {
     policy: &'a mut Policy<'b>,
     thresholds: &'a mut Thresholds,
     state: &'a State,
+    /// Those that can get a certificate, up to sibling symmetry.
+    statements: BTreeSet<Statement>,
     executions: Executions,
     init_heads: InitHeads,
 }
@@ -65,7 +70,7 @@ pub fn check_model(
         (tree.create_voter(), tree)
     };
     let (policy, mut explorer) = (&mut Policy::new(tree, mutation), Explorer::default());
-    let thresholds = &mut Thresholds::new(mutation);
+    let thresholds = &mut Thresholds::new(tree, mutation);
     // Each state has the certificates that led to it, in order.
     let mut states = IndexMap::<State, Vec<Certificate>, FxBuildHasher>::default();
     states.insert(
@@ -79,7 +84,7 @@ pub fn check_model(
         let calls = policy.list_calls(state);
         let graph = explorer.build_graph(policy, voter, calls);
         let mut analysis = Analysis::new(policy, thresholds, state, &graph);
-        let (head, init_heads) = analysis.check_properties().map_err(|property| {
+        let (head, init_heads) = analysis.check_properties(&graph).map_err(|property| {
             let steps = path.iter().map(|certificate| certificate.format_description(tree));
             Counterexample { property, steps: steps.collect() }
         })?;
@@ -114,30 +119,56 @@ impl<'a, 'b> Analysis<'a, 'b> {
         graph: &Graph,
     ) -> Self {
         let tree = policy.tree;
-        let votes = graph.iter().flatten().filter_map(|&(_, output)| match output? {
-            Output::Vote(vote) => Some(vote),
-            Output::History(_) => None,
+        let outputs: FxHashSet<_> = graph.iter().flatten().filter_map(|edge| edge.1).collect();
+        let signed: FxHashSet<_> =
+            outputs.into_iter().flat_map(Output::iter_endorsements).collect();
+        let statements =
+            signed.iter().map(|&(Endorsement::Vote(it) | Endorsement::Attestation(it))| it);
+        let mut statements: BTreeSet<_> = statements.collect();
+        let mut votes = IndexSet::default();
+        statements.retain(|&statement| {
+            let required = thresholds.list_required(tree, Certificate::Quorum(statement));
+            let required = required.into_iter().map(|(endorsement, _)| endorsement);
+            let can_count = is_canonical(tree, state, statement.block)
+                && required.clone().all(|endorsement| signed.contains(&endorsement));
+            votes.extend(required.filter(|_| can_count));
+            can_count
         });
-        let mut votes: IndexSet<_, FxBuildHasher> = votes.collect();
-        votes.retain(|vote| is_canonical(tree, state, vote.block));
         let permits_two_histories =
             tree.bounds.loses_state || policy.mutation == Some(Mutation::UnsyncedSeal);
         let executions = Executions::collect(graph, votes, permits_two_histories);
         let init_heads = InitHeads::new(policy, state);
-        Self { policy, thresholds, state, executions, init_heads }
+        Self { policy, thresholds, state, statements, executions, init_heads }
     }
 
     /// Returns the highest committed block, and the last block of each possible init history.
-    fn check_properties(&mut self) -> Result<(BlockIndex, BTreeSet<BlockIndex>), Property> {
+    fn check_properties(
+        &mut self,
+        graph: &Graph,
+    ) -> Result<(BlockIndex, BTreeSet<BlockIndex>), Property> {
         let (tree, state) = (self.policy.tree, self.state);
         let certified = state.iter().filter_map(|it| Some(it.get_statement()?.block));
+        let is_valid = |block| {
+            let init_history = tree.find_init_head(block).map(Certificate::InitHistory);
+            tree.nodes[block].is_valid && init_history.is_none_or(|it| state.contains(&it))
+        };
+        require_property(certified.clone().all(is_valid), Property::BlockValidity)?;
+        let mut notarized = iter_notarized_blocks(state).peekable();
+        let has_notarization = notarized.peek().is_some();
         require_property(
-            certified.clone().all(|block| tree.nodes[block].is_valid),
+            tree.bounds.starts_in_bft_mode || notarized.all(|block| tree.is_bft_block(block)),
             Property::BlockValidity,
+        )?;
+        check_attestations(tree, state, graph)?;
+        let committee = &tree.consortium.committee;
+        let honest_majority = committee.get_size() / 2 + 1 - committee.get_fault_limit();
+        require_property(
+            self.thresholds.get_attester_count() >= honest_majority || !has_notarization,
+            Property::Storage,
         )?;
         let committing = state.iter().filter(|&&certificate| {
             let signed = self.policy.get_signed(certificate);
-            signed.is_some_and(|signed| signed.is_committing(&tree.consortium.committee))
+            signed.is_some_and(|signed| signed.is_committing(committee))
         });
         // A block has a higher index than its ancestors.
         let committed: BTreeSet<_> =
@@ -175,7 +206,7 @@ impl<'a, 'b> Analysis<'a, 'b> {
     /// Lists the certificates that an honest validator can contribute to, up to sibling symmetry.
     fn list_candidates(&self, init_heads: BTreeSet<BlockIndex>) -> Vec<Certificate> {
         let (tree, state) = (self.policy.tree, self.state);
-        let votes = self.executions.votes.iter().copied();
+        let votes = self.statements.iter().copied();
         // n votes include q votes.
         let prepared = votes.clone().filter(|&vote| {
             vote.kind == VoteKind::Accept && state.contains(&Certificate::Quorum(vote))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kiravale_kernel::{AbortHistory, TermLength, ValidatorKey, Voter};
 use kiravale_types::encoding::encode;
 use kiravale_types::fixtures::TestConsortium;
+use kiravale_types::governance::PROTOCOL_VERSION;
 use kiravale_types::{
     AbortCertificate, Block, BlockInputs, ChainState, Committee, Digest, EntryKind, Epoch,
     FaultReport, Handover, Header, Height, LedgerMatch, Mode, Request, RequestContent, Seal,
@@ -47,8 +48,10 @@ pub struct Node {
     pub path: Vec<BlockIndex>,
     /// The sibling before it, if their subtrees differ only in hashes.
     pub previous_sibling: Option<BlockIndex>,
-    /// False if it breaks H1, B8, S3 or G4.
+    /// False if it or an ancestor breaks L4, H1, B8, S3 or G4.
     pub is_valid: bool,
+    /// False if a batch of it or of an ancestor is forged or withheld, so that no validator has `state`.
+    pub is_buildable: bool,
     /// The set that the block opens, if it is the seal of a set change.
     pub next_set: Option<Arc<Committee>>,
 }
@@ -68,8 +71,15 @@ impl Tree {
     pub fn new(bounds: Bounds) -> Self {
         let consortium = TestConsortium::new(bounds.validator_count.into(), 0);
         let mut root = build_root(&consortium);
+        let state = Arc::make_mut(&mut root.state);
+        if bounds.votes_on_headers {
+            Arc::make_mut(&mut state.registry).set_founding_protocol(PROTOCOL_VERSION);
+        }
+        if bounds.starts_in_bft_mode {
+            (state.epoch, state.mode) = (FIRST_EPOCH.next(), Mode::Bft);
+        }
         if bounds.changes_set {
-            approve_set_change(&consortium, Arc::make_mut(&mut root.state), bounds.rotates_key);
+            approve_set_change(&consortium, state, bounds.rotates_key);
         }
         Self::from_seal(bounds, consortium, &root)
     }
@@ -81,7 +91,9 @@ impl Tree {
             Self { bounds, consortium, next_consortium: None, nodes, first_epoch_block_count: 0 };
         tree.add_optimistic_blocks(ROOT, tree.get_first_epoch(), bounds.depth);
         tree.first_epoch_block_count = tree.nodes.len();
-        if bounds.epoch_count > 1 {
+        if bounds.starts_in_bft_mode {
+            tree.add_bft_blocks(ROOT, bounds.view_count);
+        } else if bounds.epoch_count > 1 {
             (0..tree.first_epoch_block_count).for_each(|parent| tree.add_handovers(parent));
         }
         let next_set = tree.nodes.iter().find_map(|node| node.next_set.clone());
@@ -112,7 +124,7 @@ impl Tree {
     }
 
     pub fn get_first_epoch(&self) -> Epoch {
-        self.nodes[ROOT].state.epoch
+        self.nodes[ROOT].state.header.epoch.next()
     }
 
     pub fn get_bft_epoch(&self) -> Epoch {
@@ -130,6 +142,24 @@ impl Tree {
         self.nodes[block].path.contains(&ancestor)
     }
 
+    /// Returns whether views vote on `block`.
+    pub fn is_bft_block(&self, block: BlockIndex) -> bool {
+        block != ROOT && self.nodes[block].block.header.epoch == self.get_voting_epoch(block)
+    }
+
+    /// Returns the last block of the aborted epoch below `block`, if a handover lies between them.
+    pub fn find_init_head(&self, block: BlockIndex) -> Option<BlockIndex> {
+        let init_head =
+            self.nodes[block].path.iter().rfind(|&&it| it < self.first_epoch_block_count);
+        init_head.copied().filter(|&it| it != block && !self.bounds.starts_in_bft_mode)
+    }
+
+    /// Returns the highest block up to `block` whose state a validator can have.
+    pub fn find_built_ancestor(&self, block: BlockIndex) -> BlockIndex {
+        let ancestor = self.nodes[block].path.iter().rfind(|&&it| self.nodes[it].is_buildable);
+        *ancestor.expect("the root is built")
+    }
+
     pub fn find_block(&self, hash: &Digest) -> Option<BlockIndex> {
         self.nodes.iter().position(|node| node.state.head == *hash)
     }
@@ -143,11 +173,22 @@ impl Tree {
     pub fn create_voter_at(&self, seal: BlockIndex) -> Voter {
         let node = &self.nodes[seal];
         let committee = node.next_set.as_ref().unwrap_or(&self.consortium.committee);
+        self.create_voter_in(committee, node.compute_parent_state())
+    }
+
+    /// Returns an enabled voter in the first epoch, even if the search starts after that.
+    pub fn create_optimistic_voter(&self) -> Voter {
+        let (epoch, mode) = (self.get_first_epoch(), Mode::Optimistic { sequencer: SIGNER });
+        let state = ChainState { epoch, mode, ..ChainState::clone(&self.nodes[ROOT].state) };
+        self.create_voter_in(&self.consortium.committee, Arc::new(state))
+    }
+
+    fn create_voter_in(&self, committee: &Arc<Committee>, committed: Arc<ChainState>) -> Voter {
         let mut voter = Voter::new(
             committee.clone(),
             self.find_signer(committee),
             TermLength::new(self.bounds.term_length.into()),
-            node.compute_parent_state(),
+            committed,
         );
         voter.set_enabled(true);
         voter
@@ -205,6 +246,11 @@ impl Tree {
         {
             self.add_bft_blocks(child, depth - 1);
         }
+        if self.bounds.votes_on_headers {
+            // L4: only a build shows that a batch is forged or withheld.
+            let block = self.add_invalid_block(parent, None);
+            self.nodes[block].is_buildable = false;
+        }
         if self.bounds.changes_set {
             let change = build_set_change(&self.consortium, &self.nodes[parent].state);
             let entry = Some(self.sign_entry(EntryKind::SetChange, encode(&change)));
@@ -242,9 +288,10 @@ impl Tree {
         siblings
     }
 
-    fn add_invalid_block(&mut self, parent: BlockIndex, entry: Option<Request>) {
+    fn add_invalid_block(&mut self, parent: BlockIndex, entry: Option<Request>) -> BlockIndex {
         let block = self.add_block(parent, self.get_bft_epoch(), entry);
         self.nodes[block].is_valid = false;
+        block
     }
 
     fn add_block(
@@ -281,7 +328,8 @@ impl Tree {
             name: format!("{}/{kind}{index}", parent.name),
             path: [&parent.path[..], &[index]].concat(),
             previous_sibling: None,
-            is_valid: true,
+            is_valid: parent.is_valid,
+            is_buildable: parent.is_buildable,
             next_set,
         });
         index
@@ -339,6 +387,7 @@ fn build_root(consortium: &TestConsortium) -> Node {
         path: vec![ROOT],
         previous_sibling: None,
         is_valid: true,
+        is_buildable: true,
         next_set: None,
     }
 }

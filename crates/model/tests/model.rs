@@ -10,6 +10,8 @@ const OPTIMISTIC: Bounds = Bounds {
     branch_count: 2,
     view_count: 1,
     term_length: 1,
+    votes_on_headers: false,
+    starts_in_bft_mode: false,
     follows_abort: false,
     loses_state: false,
     changes_set: false,

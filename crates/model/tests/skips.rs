@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use itertools::{Itertools, iproduct};
 use kiravale_kernel::{
-    CertifiedViews, Skip, SkipCertificate, SyncTicket, TermLength, Verified, VoteLog, VoteMessage,
-    Voter,
+    CertifiedViews, Skip, SkipCertificate, SyncTicket, TermLength, Verified, ViewCertificate,
+    VoteLog, VoteMessage, Voter,
 };
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
@@ -19,9 +19,13 @@ const EPOCH: Epoch = Epoch(0);
 struct DiscardingLog;
 
 impl VoteLog for DiscardingLog {
-    fn append_certificate(&mut self, _: &Verified<VoteCertificate>) {}
+    fn append_certificate(&mut self, _: &ViewCertificate) {}
 
     fn append_vote(&mut self, _: &VoteMessage) -> SyncTicket {
+        SyncTicket(0)
+    }
+
+    fn request_sync(&mut self) -> SyncTicket {
         SyncTicket(0)
     }
 
@@ -100,6 +104,6 @@ fn collect_views<'a>(
     certificates: impl Iterator<Item = &'a Verified<VoteCertificate>>,
 ) -> CertifiedViews {
     let mut views = CertifiedViews::new(voter, EPOCH);
-    certificates.for_each(|it| views.insert_certificate(&mut DiscardingLog, it.clone()));
+    certificates.for_each(|it| views.insert_certificate(&mut DiscardingLog, it.clone().into()));
     views
 }
