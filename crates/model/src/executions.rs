@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use indexmap::IndexSet;
+use itertools::iproduct;
 use rustc_hash::FxBuildHasher;
 
 use crate::certificates::Endorsement;
@@ -42,13 +43,13 @@ struct AssignmentSearch<'a, F> {
 }
 
 impl Executions {
-    /// Collects the executions of `graph`, restricted to `votes`.
+    /// Collects the executions that consist of one path in each of `graphs`, restricted to `votes`.
     ///
     /// # Panics
     ///
     /// If an execution has two abort histories, unless `permits_two_histories`.
     pub fn collect(
-        graph: &Graph,
+        graphs: &[Graph],
         votes: IndexSet<Endorsement, FxBuildHasher>,
         permits_two_histories: bool,
     ) -> Self {
@@ -58,31 +59,13 @@ impl Executions {
             votes: output.iter().flat_map(|it| it.iter_endorsements()).map(get_mask).sum(),
             history: if let Some(Output::History(history)) = output { Some(history) } else { None },
         };
-        let edges = graph.iter().map(|edges| edges.iter().map(|&(next, it)| (next, to_step(it))));
-        let edges: Vec<Vec<_>> = edges.map(Iterator::collect).collect();
-        let mut by_node = vec![Vec::new(); graph.len()];
-        by_node[0].push(Execution::default());
-        // Long executions come first, because they make the extension of short ones unnecessary.
-        let mut pending = BinaryHeap::from([(0, Reverse(0), Execution::default())]);
-        while let Some((_, Reverse(node), execution)) = pending.pop() {
-            if !by_node[node].contains(&execution) {
-                continue;
-            }
-            for &(next, step) in &edges[node] {
-                assert!(
-                    permits_two_histories || step.history.and(execution.history).is_none(),
-                    "a validator signed two abort histories"
-                );
-                let extended = Execution {
-                    votes: execution.votes | step.votes,
-                    history: step.history.or(execution.history),
-                };
-                if insert_maximal(&mut by_node[next], extended) {
-                    pending.push((extended.votes.count_ones(), Reverse(next), extended));
-                }
-            }
+        let mut maximal = vec![Execution::default()];
+        for graph in graphs {
+            let executions = list_maximal_paths(graph, to_step, permits_two_histories);
+            maximal =
+                iproduct!(maximal, executions).map(|(all, it)| all.append_execution(it)).collect();
         }
-        Self { votes, maximal: select_maximal(by_node.into_iter().flatten()) }
+        Self { votes, maximal }
     }
 
     /// Returns whether `honest_count` executions have each vote of `thresholds` that many times, and
@@ -139,9 +122,42 @@ impl<F: FnMut(&[HistoryIndex]) -> bool> AssignmentSearch<'_, F> {
 }
 
 impl Execution {
+    fn append_execution(self, later: Self) -> Self {
+        Self { votes: self.votes | later.votes, history: later.history.or(self.history) }
+    }
+
     fn includes_execution(self, other: Self) -> bool {
         other.votes & !self.votes == 0 && other.history.is_none_or(|it| self.history == Some(it))
     }
+}
+
+fn list_maximal_paths(
+    graph: &Graph,
+    to_step: impl Fn(Option<Output>) -> Execution,
+    permits_two_histories: bool,
+) -> Vec<Execution> {
+    let edges = graph.iter().map(|edges| edges.iter().map(|&(next, it)| (next, to_step(it))));
+    let edges: Vec<Vec<_>> = edges.map(Iterator::collect).collect();
+    let mut by_node = vec![Vec::new(); graph.len()];
+    by_node[0].push(Execution::default());
+    // Long executions come first, because they make the extension of short ones unnecessary.
+    let mut pending = BinaryHeap::from([(0, Reverse(0), Execution::default())]);
+    while let Some((_, Reverse(node), execution)) = pending.pop() {
+        if !by_node[node].contains(&execution) {
+            continue;
+        }
+        for &(next, step) in &edges[node] {
+            assert!(
+                permits_two_histories || step.history.and(execution.history).is_none(),
+                "a validator signed two abort histories"
+            );
+            let extended = execution.append_execution(step);
+            if insert_maximal(&mut by_node[next], extended) {
+                pending.push((extended.votes.count_ones(), Reverse(next), extended));
+            }
+        }
+    }
+    select_maximal(by_node.into_iter().flatten())
 }
 
 /// Returns whether no execution of `maximal` included `execution`, which then replaces those that it includes.

@@ -60,6 +60,10 @@ pub struct Bounds {
     /// Adds header votes, separate attestations, and blocks that nobody can build (C1 to C4).
     #[arg(long)]
     pub votes_on_headers: bool,
+    /// Searches the calls on proposals apart from the other votes, and combines any two results. That
+    /// assumes that neither group enables the other, which the searches without it test.
+    #[arg(long)]
+    pub separates_proposals: bool,
     /// Leaves the first epoch empty, so that the BFT epoch needs no handover, as at the start of a set.
     #[arg(long, conflicts_with_all = ["depth", "follows_abort", "loses_state"])]
     pub starts_in_bft_mode: bool,

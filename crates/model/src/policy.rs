@@ -73,6 +73,19 @@ pub struct Policy<'a> {
 /// A log in which each record is durable at once. A vote that is lost before its sync was never sent.
 pub struct SyncedLog;
 
+impl Call {
+    fn can_change_epoch(self) -> bool {
+        matches!(
+            self,
+            Self::CommitBlock(_)
+                | Self::AbortEpoch
+                | Self::Rejoin(_)
+                | Self::EnterNextSet(_)
+                | Self::Restart { .. }
+        )
+    }
+}
+
 impl Output {
     pub fn iter_endorsements(self) -> impl Iterator<Item = Endorsement> {
         let endorsements = match self {
@@ -115,8 +128,21 @@ impl<'a> Policy<'a> {
         }
     }
 
+    /// Lists the groups of calls that are searched together. The first has the proposals.
+    pub fn list_call_groups(&mut self, state: &State) -> Vec<Vec<Call>> {
+        let calls = self.list_calls(state);
+        if !self.tree.bounds.separates_proposals {
+            return vec![calls];
+        }
+        let is_proposal = |call: &Call| matches!(call, Call::CheckProposal(_));
+        let proposal_calls =
+            calls.iter().filter(|call| is_proposal(call) || call.can_change_epoch());
+        let other_calls = calls.iter().filter(|call| !is_proposal(call));
+        vec![proposal_calls.copied().collect(), other_calls.copied().collect()]
+    }
+
     /// Lists the calls whose arguments exist in `state`, whether or not the kernel permits them.
-    pub fn list_calls(&mut self, state: &State) -> Vec<Call> {
+    fn list_calls(&mut self, state: &State) -> Vec<Call> {
         let (tree, certificates) = (self.tree, iter_vote_certificates(state));
         // Abort histories tell blocks of the first epoch apart even without a certificate.
         let blocks = (1..tree.nodes.len()).filter(|&block| {

@@ -81,10 +81,10 @@ pub fn check_model(
     let mut index = 0;
     while let Some((state, path)) = states.get_index(index) {
         let (state, path) = (&state.clone(), path.clone());
-        let calls = policy.list_calls(state);
-        let graph = explorer.build_graph(policy, voter, calls);
-        let mut analysis = Analysis::new(policy, thresholds, state, &graph);
-        let (head, init_heads) = analysis.check_properties(&graph).map_err(|property| {
+        let groups = policy.list_call_groups(state).into_iter();
+        let graphs = Vec::from_iter(groups.map(|calls| explorer.build_graph(policy, voter, calls)));
+        let mut analysis = Analysis::new(policy, thresholds, state, &graphs);
+        let (head, init_heads) = analysis.check_properties(&graphs[0]).map_err(|property| {
             let steps = path.iter().map(|certificate| certificate.format_description(tree));
             Counterexample { property, steps: steps.collect() }
         })?;
@@ -116,10 +116,11 @@ impl<'a, 'b> Analysis<'a, 'b> {
         policy: &'a mut Policy<'b>,
         thresholds: &'a mut Thresholds,
         state: &'a State,
-        graph: &Graph,
+        graphs: &[Graph],
     ) -> Self {
         let tree = policy.tree;
-        let outputs: FxHashSet<_> = graph.iter().flatten().filter_map(|edge| edge.1).collect();
+        let outputs: FxHashSet<_> =
+            graphs.iter().flatten().flatten().filter_map(|edge| edge.1).collect();
         let signed: FxHashSet<_> =
             outputs.into_iter().flat_map(Output::iter_endorsements).collect();
         let statements =
@@ -136,7 +137,7 @@ impl<'a, 'b> Analysis<'a, 'b> {
         });
         let permits_two_histories =
             tree.bounds.loses_state || policy.mutation == Some(Mutation::UnsyncedSeal);
-        let executions = Executions::collect(graph, votes, permits_two_histories);
+        let executions = Executions::collect(graphs, votes, permits_two_histories);
         let init_heads = InitHeads::new(policy, state);
         Self { policy, thresholds, state, statements, executions, init_heads }
     }

@@ -11,6 +11,7 @@ const OPTIMISTIC: Bounds = Bounds {
     view_count: 1,
     term_length: 1,
     votes_on_headers: false,
+    separates_proposals: false,
     starts_in_bft_mode: false,
     follows_abort: false,
     loses_state: false,
