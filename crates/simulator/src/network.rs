@@ -96,9 +96,8 @@ impl Packet {
     /// Returns the statement of the vote, proposal, certificate or head that the packet carries.
     pub fn get_vote(&self) -> Option<Vote> {
         match self.get_message()? {
-            Message::Certificate(certificate) => Some(certificate.body),
             Message::Head(head) => Some(head.votes.body),
-            message => message.get_vote().map(|vote| vote.body),
+            message => message.get_certified_vote().or(message.get_vote().map(|vote| vote.body)),
         }
     }
 }

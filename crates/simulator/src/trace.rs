@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiravale_consensus::{Action, Event, LinkEvent, Message, Recipient, Record, StateRecord};
-use kiravale_types::{BatchId, Block, Digest, Signed, Vote, VoteCertificate};
+use kiravale_types::{BatchId, Block, Digest, Signed, Vote, VoteCertificate, VoteKind};
 
 use crate::NodeId;
 
@@ -144,6 +144,17 @@ fn describe_message(message: &Message) -> Option<String> {
         }
         Message::Vote(vote) => describe_vote(&vote.body),
         Message::Certificate(votes) => format!("certificate {}", describe_votes(votes)),
+        Message::Attestation(signed) => {
+            format!("attestation {}", describe_vote(&signed.body.to_vote(VoteKind::Notarize)))
+        }
+        Message::Notarization(notarization) => {
+            let [notarize, header] = notarization.list_votes().map(|votes| describe_votes(&votes));
+            let attesters = notarization.attestations.iter_signers().map(|signer| signer.0);
+            format!(
+                "notarization {notarize}, {header}, attested by {:?}",
+                Vec::from_iter(attesters)
+            )
+        }
         Message::OptimisticProposal(proposal) => {
             format!(
                 "proposal {}: {}",

@@ -78,11 +78,11 @@ impl BlockTree {
         Ok(())
     }
 
-    /// Checks that an honest accept or notarize vote extends everything that earlier epochs, and
+    /// Checks that an honest accept, header or notarize vote extends everything that earlier epochs, and
     /// earlier views of its own epoch, may have committed.
     pub(super) fn check_init_order(&self, vote: &Vote) -> Result<(), Violation> {
         let Vote { kind, epoch, round, digest: head } = *vote;
-        let slot = (epoch, if kind == VoteKind::Notarize { round } else { 0 });
+        let slot = (epoch, if kind.get_mark_kind() == VoteKind::Notarize { round } else { 0 });
         let required_height =
             self.certified_heights.range(..slot).map(|(_, &height)| height).max().unwrap_or(0);
         let mut hash = head;

@@ -1,4 +1,4 @@
-//! No vote leaves before its record and the data that it vouches for are durable (D1).
+//! No vote or attestation leaves before its record and the data that it vouches for are durable (D1, C2).
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -66,26 +66,26 @@ impl SyncedVotes {
 
 impl DurableState<'_> {
     pub(super) fn check_vote(&self, vote: &Vote, tree: &BlockTree) -> Result<(), Violation> {
-        let require = |item: Item, describe: &dyn Fn() -> String| {
-            let is_durable = self.log_files.iter().any(|file| file.0.contains(&item));
-            let violation =
-                || Violation::NotDurable { vote: describe_vote(vote), item: describe() };
-            is_durable.then_some(()).ok_or_else(violation)
-        };
         // A vote that was logged but not sent before a crash can first appear in a certificate, after
         // a rotation has replaced its record by a higher mark.
         let has_higher_mark = |file: &LogIndex| {
-            file.0.iter().any(|item| matches!(item, Item::Vote(later) if later.kind == vote.kind && later.get_slot() > vote.get_slot()))
+            file.0.iter().any(|item| matches!(item, Item::Vote(later) if later.kind.get_mark_kind() == vote.kind.get_mark_kind() && later.get_slot() > vote.get_slot()))
         };
-        if let Err(violation) = require(Item::Vote(*vote), &|| "its record".to_owned())
+        if let Err(violation) =
+            self.require_item(vote, Item::Vote(*vote), || "its record".to_owned())
             && !(self.synced_votes.lock_votes().contains(vote)
                 && self.log_files.iter().any(has_higher_mark))
         {
             return Err(violation);
         }
-        if !matches!(vote.kind, VoteKind::Accept | VoteKind::Notarize) {
-            return Ok(());
+        match vote.kind {
+            VoteKind::Accept | VoteKind::Notarize => self.check_data(vote, tree),
+            _ => Ok(()),
         }
+    }
+
+    /// Checks that the head of `vote`, its ancestors and all their batches are durable.
+    pub(super) fn check_data(&self, vote: &Vote, tree: &BlockTree) -> Result<(), Violation> {
         let (mut hash, mut unsynced_blocks) = (vote.digest, Vec::new());
         while let block = tree.get_block(&hash)?
             && block.header.height > self.ledger_height
@@ -97,11 +97,22 @@ impl DurableState<'_> {
             return Ok(());
         }
         for (hash, block) in unsynced_blocks {
-            require(Item::Block(hash), &|| format!("block {}", shorten(&hash)))?;
+            self.require_item(vote, Item::Block(hash), || format!("block {}", shorten(&hash)))?;
             for id in &block.batches {
-                require(Item::Batch(id.digest), &|| describe_batch(id))?;
+                self.require_item(vote, Item::Batch(id.digest), || describe_batch(id))?;
             }
         }
         Ok(())
+    }
+
+    fn require_item(
+        &self,
+        vote: &Vote,
+        item: Item,
+        describe: impl FnOnce() -> String,
+    ) -> Result<(), Violation> {
+        let is_durable = self.log_files.iter().any(|file| file.0.contains(&item));
+        let violation = || Violation::NotDurable { vote: describe_vote(vote), item: describe() };
+        is_durable.then_some(()).ok_or_else(violation)
     }
 }

@@ -23,6 +23,7 @@ pub(crate) use self::entries::EntryLog;
 pub(crate) use self::equivocations::SeenOffenses;
 use self::signatures::SignatureLog;
 use crate::node::StoredBlock;
+use crate::trace::describe_vote;
 use crate::validator_sets::{MemberSet, Membership, open_next_set};
 
 /// A broken safety or liveness property.
@@ -51,6 +52,8 @@ pub enum Violation {
     Equivocation { signer: ValidatorIndex, first: String, second: String },
     #[error("vote {vote} left before {item} was durable")]
     NotDurable { vote: String, item: String },
+    #[error("vote {vote} follows {count} attestations, expected at least {expected}")]
+    TooFewAttestations { vote: String, count: usize, expected: usize },
     #[error("honest validator {observer} found honest validator {peer} faulty")]
     FalseAccusation { observer: ValidatorIndex, peer: ValidatorIndex },
     #[error("honest validator {0} is convicted")]
@@ -81,7 +84,10 @@ pub(crate) struct Invariants {
     /// Every set whose seal some node has committed, by number.
     pub(crate) sets: Vec<MemberSet>,
     signatures: SignatureLog,
+    /// A header vote counts as the notarize vote for its view and head.
     signers: HashMap<Vote, ValidatorSet>,
+    /// For each notarize vote, the validators that have cast it or have attested its view and head.
+    attesters: HashMap<Vote, ValidatorSet>,
     term_length: TermLength,
 }
 
@@ -94,11 +100,12 @@ impl Invariants {
             sets: vec![MemberSet::new(committee)],
             signatures: SignatureLog::default(),
             signers: HashMap::new(),
+            attesters: HashMap::new(),
             term_length,
         }
     }
 
-    /// Checks the votes of `sender` in a message that it sends, in certificates too.
+    /// Checks the votes and attestations of `sender` in a message that it sends, in certificates too.
     pub(crate) fn check_message(
         &mut self,
         membership: &Membership,
@@ -106,18 +113,25 @@ impl Invariants {
         durable: &DurableState,
     ) -> Result<(), Violation> {
         let sender = membership.own_index;
+        let attestation = match message {
+            Message::Attestation(attestation) => Some(*attestation),
+            Message::Notarization(notarization) => notarization.attestations.get_signed(sender),
+            _ => None,
+        };
+        if let Some(attestation) = attestation.filter(|it| it.signer == sender) {
+            let vote = attestation.body.to_vote(VoteKind::Notarize);
+            self.check_attestation(&membership.set, (sender, vote), durable)?;
+        }
         let vote = match message {
-            Message::Certificate(votes) => votes.get_signed(sender),
             Message::Head(head)
                 if head.header.height < membership.set.committee.get_first_height() =>
             {
                 None
             }
             Message::Head(head) => head.votes.get_signed(sender),
-            message => message.get_vote().copied(),
+            message => message.find_signed_vote(sender),
         };
-        vote.filter(|vote| vote.signer == sender)
-            .map_or(Ok(()), |vote| self.check_vote(&membership.set, vote, durable))
+        vote.map_or(Ok(()), |vote| self.check_vote(&membership.set, vote, durable))
     }
 
     /// Checks a batch that `sender` sends.
@@ -198,26 +212,35 @@ impl Invariants {
         durable: &DurableState,
     ) -> Result<(), Violation> {
         let vote = &Signed { signer: set.get_member(vote.signer), ..vote };
-        let (newest, epoch) = (&self.sets[self.sets.len() - 1].committee, vote.body.epoch);
-        if newest.get_set_at_epoch(epoch).get_number() != set.get_number()
-            && !self.faulty.contains(vote.signer)
-        {
-            return Err(Violation::VoteInOtherSet { signer: vote.signer, epoch });
-        }
-        if self.faulty.contains(vote.signer) || !self.signatures.insert_vote(vote)? {
+        if self.faulty.contains(vote.signer) {
             return Ok(());
         }
-        let kind = vote.body.kind;
+        self.check_voting_set(set, vote.signer, vote.body.epoch)?;
+        if !self.signatures.insert_vote(vote)? {
+            return Ok(());
+        }
         durable.check_vote(&vote.body, &self.tree)?;
-        let signers = self.signers.entry(vote.body).or_default();
-        signers.insert(vote.signer);
-        let signer_count = set.find_indexes(signers.union(self.faulty)).len();
-        // B9: a faulty leader can lead a minority along a chain that is never notarized.
-        if kind == VoteKind::Accept
-            || kind == VoteKind::Notarize
-                && (signer_count >= set.committee.get_quorum() || !self.is_pipelined(vote)?)
-        {
+        let (kind, quorum) = (vote.body.kind, set.committee.get_quorum());
+        let statement = Vote { kind: kind.get_mark_kind(), ..vote.body };
+        self.signers.entry(statement).or_default().insert(vote.signer);
+        let signer_count = self.count_signers(set, &statement);
+        let has_init_order = match kind {
+            VoteKind::Accept => true,
+            // Nobody may have built its head. That then gets no attestation, which would be checked.
+            VoteKind::Header if self.tree.get_block(&statement.digest).is_err() => false,
+            // B9: a faulty leader can lead a minority along a chain that is never notarized.
+            VoteKind::Notarize | VoteKind::Header => {
+                signer_count >= quorum || !self.is_pipelined(vote.signer, &statement)?
+            }
+            _ => false,
+        };
+        if has_init_order {
             self.tree.check_init_order(&vote.body)?;
+        }
+        if kind == VoteKind::Notarize {
+            self.attesters.entry(statement).or_default().insert(vote.signer);
+        } else if kind == VoteKind::Finalize {
+            self.check_attester_count(set, vote)?;
         }
         if kind.get_commit_threshold(&set.committee).is_some_and(|count| signer_count >= count) {
             self.tree.commit_head(&vote.body)?;
@@ -225,17 +248,67 @@ impl Invariants {
         Ok(())
     }
 
-    /// Returns whether the signer voted for the same head, or its parent, in the previous view of
-    /// the term.
-    fn is_pipelined(&self, vote: &Signed<Vote>) -> Result<bool, Violation> {
-        let view = View(vote.body.round);
+    /// C2: `vote` is the notarize vote for the view and head that `signer`, an index in `set`, attests.
+    fn check_attestation(
+        &mut self,
+        set: &MemberSet,
+        (signer, vote): (ValidatorIndex, Vote),
+        durable: &DurableState,
+    ) -> Result<(), Violation> {
+        let signer = set.get_member(signer);
+        if self.faulty.contains(signer) || !self.attesters.entry(vote).or_default().insert(signer) {
+            return Ok(());
+        }
+        self.check_voting_set(set, signer, vote.epoch)?;
+        durable.check_data(&vote, &self.tree)?;
+        match self.count_signers(set, &vote) >= set.committee.get_quorum() {
+            true => self.tree.check_init_order(&vote),
+            false => Ok(()),
+        }
+    }
+
+    /// C3: a finalize vote needs the attestations of a majority. Unless it sent a header vote, its signer
+    /// counts as one, because a restart can return a logged notarize vote to it that it has never sent.
+    fn check_attester_count(&self, set: &MemberSet, vote: &Signed<Vote>) -> Result<(), Violation> {
+        let statement = Vote { kind: VoteKind::Notarize, ..vote.body };
+        let mut attesters = self.attesters.get(&statement).copied().unwrap_or_default();
+        if !self.signatures.has_header_vote(vote.signer, statement.get_slot()) {
+            attesters.insert(vote.signer);
+        }
+        let count = set.find_indexes(attesters.union(self.faulty)).len();
+        let expected = set.committee.get_size() / 2 + 1;
+        let violation =
+            || Violation::TooFewAttestations { vote: describe_vote(&vote.body), count, expected };
+        (count >= expected).then_some(()).ok_or_else(violation)
+    }
+
+    fn check_voting_set(
+        &self,
+        set: &MemberSet,
+        signer: ValidatorIndex,
+        epoch: Epoch,
+    ) -> Result<(), Violation> {
+        let newest = &self.sets[self.sets.len() - 1].committee;
+        let is_in_set = newest.get_set_at_epoch(epoch).get_number() == set.get_number();
+        is_in_set.then_some(()).ok_or(Violation::VoteInOtherSet { signer, epoch })
+    }
+
+    /// Counts the members of `set` that have signed `statement`, or are faulty.
+    fn count_signers(&self, set: &MemberSet, statement: &Vote) -> usize {
+        let signers = self.signers.get(statement).copied().unwrap_or_default();
+        set.find_indexes(signers.union(self.faulty)).len()
+    }
+
+    /// Returns whether `signer` voted for the same head, or its parent, in the previous view of the term.
+    fn is_pipelined(&self, signer: ValidatorIndex, vote: &Vote) -> Result<bool, Violation> {
+        let view = View(vote.round);
         if self.term_length.get_first_view(view) == view {
             return Ok(false);
         }
-        let heads = [vote.body.digest, self.tree.get_block(&vote.body.digest)?.header.parent];
+        let heads = [vote.digest, self.tree.get_block(&vote.digest)?.header.parent];
         Ok(heads.into_iter().any(|digest| {
-            let previous = Vote { round: vote.body.round - 1, digest, ..vote.body };
-            self.signers.get(&previous).is_some_and(|signers| signers.contains(vote.signer))
+            let previous = Vote { round: vote.round - 1, digest, ..*vote };
+            self.signers.get(&previous).is_some_and(|signers| signers.contains(signer))
         }))
     }
 }

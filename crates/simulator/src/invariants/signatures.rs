@@ -12,27 +12,38 @@ use crate::trace::{describe_batch, describe_vote};
 /// Everything that honest validators have signed and sent.
 #[derive(Default)]
 pub(super) struct SignatureLog {
-    votes: HashMap<(ValidatorIndex, VoteKind, Epoch, u64), Digest>,
+    /// By [`VoteKind::get_mark_kind`], so a header vote and a notarize vote in one view conflict (C1).
+    votes: HashMap<(ValidatorIndex, VoteKind, Epoch, u64), Vote>,
     batches: HashMap<(PublicKey, Incarnation, u64), Digest>,
 }
 
 impl SignatureLog {
     /// Returns whether the vote is new.
     pub(super) fn insert_vote(&mut self, vote: &Signed<Vote>) -> Result<bool, Violation> {
-        let (signer, Vote { kind, epoch, round, digest }) = (vote.signer, vote.body);
-        let conflict = match self.votes.insert((signer, kind, epoch, round), digest) {
-            Some(earlier) if earlier == digest => return Ok(false),
-            Some(earlier) => Some((kind, earlier)),
-            None => kind.get_excluded_kind().and_then(|kind| {
-                self.votes.get(&(signer, kind, epoch, round)).map(|&digest| (kind, digest))
-            }),
-        };
-        let Some((kind, digest)) = conflict else { return Ok(true) };
-        let first = describe_vote(&Vote { kind, digest, ..vote.body });
-        Err(Violation::Equivocation { signer, first, second: describe_vote(&vote.body) })
+        let (signer, Vote { kind, epoch, round, .. }) = (vote.signer, vote.body);
+        let conflict =
+            match self.votes.insert((signer, kind.get_mark_kind(), epoch, round), vote.body) {
+                Some(earlier) if earlier == vote.body => return Ok(false),
+                Some(earlier) => Some(earlier),
+                None => kind
+                    .get_excluded_kind()
+                    .and_then(|kind| self.votes.get(&(signer, kind, epoch, round)).copied()),
+            };
+        let Some(earlier) = conflict else { return Ok(true) };
+        let (first, second) = (describe_vote(&earlier), describe_vote(&vote.body));
+        Err(Violation::Equivocation { signer, first, second })
     }
 
-    /// Forgets the votes of `signer` whose kind and slot `is_kept` rejects.
+    pub(super) fn has_header_vote(
+        &self,
+        signer: ValidatorIndex,
+        (epoch, round): (Epoch, u64),
+    ) -> bool {
+        let vote = self.votes.get(&(signer, VoteKind::Notarize, epoch, round));
+        vote.is_some_and(|vote| vote.kind == VoteKind::Header)
+    }
+
+    /// Forgets the votes of `signer` whose mark kind and slot `is_kept` rejects.
     pub(super) fn retain_votes(
         &mut self,
         signer: ValidatorIndex,

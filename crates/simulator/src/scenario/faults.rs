@@ -91,7 +91,10 @@ impl<'a> Scenario<'a> {
                     Action::Commit(_) => variant == 0,
                     Action::RotateLog(_) => variant == 1,
                     Action::Send(_, message) => {
-                        variant > 1 && message.get_vote().is_some_and(|vote| vote.body.kind == kind)
+                        variant > 1
+                            && message
+                                .get_vote()
+                                .is_some_and(|vote| vote.body.kind.get_mark_kind() == kind)
                     }
                     _ => false,
                 };
