@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use kiravale_consensus::{
-    AbortHistory, Announcement, BftProposal, FetchItem, Heartbeat, LogIdentity, Message,
-    OptimisticProposal, ReportedVote, SignedHistory, VotePlan,
+    AbortHistory, Announcement, Attestation, BftProposal, FetchItem, Heartbeat, LogIdentity,
+    Message, Notarization, OptimisticProposal, ReportedVote, SignedHistory, VotePlan,
 };
 use kiravale_ledger::{Ledger, LedgerOptions};
 use kiravale_types::fixtures::TestConsortium;
@@ -106,6 +106,17 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
         LedgerMatch { epoch, height, head: digest, checked_at, is_ready: true, round_trips_ms };
     let rejoin =
         RequestContent { kind: EntryKind::Rejoin, ..TestConsortium::build_content(1, b"") };
+    let attestation = Attestation { epoch, view, head: digest };
+    let [header_signatures, notarize_signatures] =
+        [VoteKind::Header, VoteKind::Notarize].map(|kind| certify(kind).signatures);
+    // The first signer votes notarize. The others vote for the header and attest.
+    let mut attestations = CONSORTIUM.sign_by_many(attestation, signer_count);
+    attestations.signatures.retain(|&(signer, _)| signer != SIGNER);
+    let notarization = Notarization {
+        attestations,
+        notarize_signatures: notarize_signatures.into_iter().take(1).collect(),
+        header_signatures: header_signatures.into_iter().skip(1).collect(),
+    };
     let (is_voting, sent_at_us, echo_us) = (true, 1, Some(1));
     vec![
         Message::Heartbeat(Heartbeat {
@@ -121,7 +132,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             quorum_round_trip_us: 3000,
             sync_duration_ms: 1,
             build_duration_ms: 1,
-            successor: None,
+            is_stopping: false,
             can_seal: true,
             needs_all_votes: false,
             is_link_quiet: false,
@@ -187,5 +198,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             log_identity: Some(CONSORTIUM.sign(LogIdentity { set_number: 0, nonce }, SIGNER)),
             barrier_vote: None,
         },
+        Message::Attestation(CONSORTIUM.sign(attestation, SIGNER)),
+        Message::Notarization(Arc::new(notarization)),
     ]
 }

@@ -60,6 +60,18 @@ impl Forger<'_> {
             Message::Head(head) => self.resize_list(&mut Arc::make_mut(head).votes.signatures),
             Message::Certificate(votes) => self.resize_list(&mut Arc::make_mut(votes).signatures),
             Message::Vote(vote) => self.sign_again(vote),
+            Message::Attestation(attestation) => self.sign_again(attestation),
+            Message::Notarization(notarization) => {
+                let notarization = Arc::make_mut(notarization);
+                let lists = [
+                    &mut notarization.notarize_signatures,
+                    &mut notarization.header_signatures,
+                    &mut notarization.attestations.signatures,
+                ];
+                // Lengths that differ by 8 resize different lists.
+                let index = usize::from(self.forgery.list_length.unwrap_or(0) / 8) % lists.len();
+                self.resize_list(lists[index]);
+            }
             Message::Complaint(complaint) => self.sign_again(complaint),
             Message::Abort(abort) => match Arc::make_mut(abort) {
                 AbortCertificate::FaultReport(report) => self.sign_again(report),
