@@ -317,6 +317,14 @@ def generate_vote_evidence() -> Vectors:
         "valid/evidence-finalize-nullify",
         build_evidence(VoteKind.FINALIZE, kind=VoteKind.NULLIFY),
     )
+    yield (
+        "valid/evidence-header-notarize",
+        build_evidence(VoteKind.HEADER, digest=other, kind=VoteKind.NOTARIZE),
+    )
+    yield (
+        "invalid/evidence-header-notarize-same-head",
+        build_evidence(VoteKind.HEADER, kind=VoteKind.NOTARIZE),
+    )
     yield "valid/evidence-retired-key", build_evidence(VoteKind.NOTARIZE, "v3", digest=other)
     yield "invalid/evidence-same-vote", build_evidence(VoteKind.ACCEPT)
     yield "invalid/evidence-other-round", build_evidence(VoteKind.ACCEPT, digest=other, round=8)

@@ -28,7 +28,7 @@ SYSTEM_KINDS = {
     "set_change": 133,
 }
 KINDS = RECORD_KINDS | SYSTEM_KINDS
-VOTE_KINDS = ["accept", "commit", "abort", "propose", "notarize", "finalize", "nullify"]
+VOTE_KINDS = ["accept", "commit", "abort", "propose", "notarize", "finalize", "nullify", "header"]
 REJECTION_REASONS = ["version", "writer", "owner"]
 ZERO_DIGEST = "00" * 32
 HEADER_LAYOUT = struct.Struct("<Q32sQQ32sQ32s32s")

@@ -274,7 +274,8 @@ def verify_evidence(
         )
         kinds = {first["kind"], second["kind"]}
         is_conflict = kinds == {"finalize", "nullify"} or (
-            len(kinds) == 1 and first["digest"] != second["digest"]
+            (len(kinds) == 1 or kinds == {"header", "notarize"})
+            and first["digest"] != second["digest"]
         )
         is_offense = is_conflict and (first["epoch"], first["round"]) == (
             second["epoch"],

@@ -179,7 +179,7 @@ def _build_statement(body: Codec) -> Structure:
 
 DIGEST, SIGNATURE, REQUEST_ID = ByteString(32), ByteString(64), ByteString(16, "uuid")
 DIGESTS, STRING = List(DIGEST), ByteString(U32, "text")
-VOTE_KINDS = ("accept", "commit", "abort", "propose", "notarize", "finalize", "nullify")
+VOTE_KINDS = ("accept", "commit", "abort", "propose", "notarize", "finalize", "nullify", "header")
 VOTE = Structure(kind=Enumeration(**dict.fromkeys(VOTE_KINDS)), epoch=U64, round=U64, digest=DIGEST)
 HEAD = Structure(
     header=Structure(

@@ -64,9 +64,10 @@ def is_evidence_current(evidence: Json, header: Header, clearance: Header | None
 def _are_votes_conflicting(first: Json, second: Json) -> bool:
     if (first["epoch"], first["round"]) != (second["epoch"], second["round"]):
         return False
-    if first["kind"] == second["kind"]:
+    kinds = {first["kind"], second["kind"]}
+    if len(kinds) == 1 or kinds == {"header", "notarize"}:
         return bool(first["digest"] != second["digest"])
-    return {first["kind"], second["kind"]} == {"finalize", "nullify"}
+    return kinds == {"finalize", "nullify"}
 
 
 def _are_batches_conflicting(first: Json, second: Json) -> bool:

@@ -190,6 +190,16 @@ def test_entry_with_two_legal_votes_is_found(
     assert find_violations() == {Promise.VALID_EVIDENCE}
 
 
+@pytest.mark.parametrize(
+    ("second_kind", "is_valid"), [("header", True), ("notarize", True), ("nullify", False)]
+)
+def test_header_vote_conflicts_with_a_header_or_notarize_vote_for_another_head(
+    recording: Recording, find_violations: FindViolations, second_kind: str, is_valid: bool
+) -> None:
+    append_votes(recording, kinds=("header", second_kind))
+    assert (Promise.VALID_EVIDENCE not in find_violations()) == is_valid
+
+
 @pytest.mark.parametrize("is_cleared", [False, True])
 def test_replayed_evidence_is_found(
     convicted: Recording, find_violations: FindViolations, is_cleared: bool

@@ -34,6 +34,7 @@ class VoteKind(enum.IntEnum):
     NOTARIZE = 4
     FINALIZE = 5
     NULLIFY = 6
+    HEADER = 7
 
 
 @dataclass(frozen=True)

@@ -75,9 +75,11 @@ class ConflictingVotes(NamedTuple):
     def is_proven(self, consortium: Consortium, accused: bytes) -> bool:
         _verify_statements(VOTE_TAG, self, consortium, accused)
         first, second = self.first.body, self.second.body
+        kinds = {first.kind, second.kind}
+        has_one_mark = len(kinds) == 1 or kinds == {VoteKind.HEADER, VoteKind.NOTARIZE}
         return (first.epoch, first.round) == (second.epoch, second.round) and (
-            (first.kind == second.kind and first.digest != second.digest)
-            or {first.kind, second.kind} == {VoteKind.FINALIZE, VoteKind.NULLIFY}
+            (has_one_mark and first.digest != second.digest)
+            or kinds == {VoteKind.FINALIZE, VoteKind.NULLIFY}
         )
 
 
