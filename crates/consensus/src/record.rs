@@ -62,6 +62,9 @@ pub enum StateRecord {
     },
     /// Verified evidence that had not committed (T2).
     Evidence(Arc<Evidence>),
+    /// C6: the certified vote of the ledger's head, whose `Block` record a rotation or a download omits.
+    /// A logged finalization alone does not show that this validator holds its block.
+    StoredHead(Vote),
 }
 
 /// Why a vote log cannot be replayed.
@@ -207,6 +210,9 @@ impl Record {
             Self::State(StateRecord::Message(Message::Notarization(notarization))) => {
                 notarization.attestations.body.view.0 <= MAX_ROUND
                     && notarization.is_well_formed(committee)
+            }
+            Self::State(StateRecord::Message(Message::Attestation(attestation))) => {
+                committee.contains(attestation.signer)
             }
             Self::State(StateRecord::Message(message)) => message
                 .get_vote()

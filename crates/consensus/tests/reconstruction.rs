@@ -1,10 +1,15 @@
 //! D6: the donor logs that a reconstruction refuses. The simulator tests the logs that it yields.
 
+use std::sync::Arc;
+
 use kiravale_consensus::{
-    LogIdentity, Message, ReconstructionError, Record, StateRecord, reconstruct_log,
+    Attestation, LogIdentity, Message, Notarization, ReconstructionError, Record, StateRecord,
+    reconstruct_log,
 };
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::{Digest, Epoch, ValidatorIndex, View, Vote, VoteKind};
+use kiravale_types::{
+    Block, BlockInputs, Digest, Epoch, Header, Height, ValidatorIndex, View, Vote, VoteKind,
+};
 
 #[test]
 fn log_needs_f_plus_one_distinct_intact_donors() {
@@ -67,4 +72,51 @@ fn donor_must_have_started_and_must_hold_its_witnessed_votes() {
             "{record:?}"
         );
     }
+}
+
+/// C6: 11 of 31 validators have voted for a header, and 16 others have stored its block.
+#[test]
+fn donors_must_store_their_highest_notarized_block() {
+    let consortium = TestConsortium::new(31, 0);
+    let genesis = Header::new_genesis(&consortium.committee);
+    let header = Header { height: Height(1), parent: genesis.compute_hash(), ..genesis };
+    let block = Arc::new(Block { header, inputs: BlockInputs::default() });
+    let subject = Attestation { epoch: Epoch(0), view: View(2), head: header.compute_hash() };
+    let finalize_vote = subject.to_vote(VoteKind::Finalize);
+    let mut attestations = consortium.sign_by_many(subject, 27);
+    attestations.signatures.drain(..11);
+    let notarization = Message::Notarization(Arc::new(Notarization {
+        attestations,
+        notarize_signatures: Vec::new(),
+        header_signatures: consortium
+            .sign_by_many(subject.to_vote(VoteKind::Header), 21)
+            .signatures,
+    }));
+    let finalization = Message::Certificate(Arc::new(consortium.sign_by_many(finalize_vote, 21)));
+    let find_error = |vote_kind, certificate: &Message, record: Option<StateRecord>| {
+        let mut logs = Vec::from_iter((0..11).map(|donor| {
+            let vote = consortium.sign(subject.to_vote(vote_kind), ValidatorIndex(donor));
+            vec![Record::from(Message::Vote(vote)), certificate.clone().into()]
+        }));
+        logs[10].extend(record.map(Record::State));
+        let own = (ValidatorIndex(30), &consortium.validator_keys[30]);
+        reconstruct_log(&consortium.committee, own, &logs).err()
+    };
+    let missing = ReconstructionError::MissingBlock { epoch: Epoch(0), view: View(2) };
+    let build_head =
+        |round, digest| Some(StateRecord::StoredHead(Vote { round, digest, ..finalize_vote }));
+    for certificate in [&notarization, &finalization] {
+        for (record, is_stored) in [
+            (None, false),
+            (build_head(1, header.parent), false),
+            (build_head(1, subject.head), true),
+            (build_head(3, Digest([1; 32])), true),
+            (Some(StateRecord::Block(block.clone())), true),
+        ] {
+            let error = find_error(VoteKind::Header, certificate, record.clone());
+            assert_eq!(error, (!is_stored).then(|| missing.clone()), "{record:?}");
+        }
+    }
+    // The log of a set without header votes names no stored head.
+    assert_eq!(find_error(VoteKind::Notarize, &finalization, None), None);
 }

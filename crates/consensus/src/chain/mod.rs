@@ -22,7 +22,7 @@ pub(crate) use self::catch_up::CatchUp;
 use self::pending::PendingCertificates;
 use crate::dissemination::Environment;
 use crate::dissemination::lane::Lanes;
-use crate::{Action, FetchItem, Message, Record};
+use crate::{Action, FetchItem, Message, Record, StateRecord};
 
 /// A commit visits all uncommitted blocks and batches, so a replay commits this many at a time.
 const REPLAY_COMMIT_BLOCK_COUNT: u64 = 32;
@@ -209,15 +209,26 @@ impl Chain {
     /// D5: takes a head that catch-up has stored, and returns whether the committed height rose.
     pub fn handle_caught_up(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
         voter: &mut Voter,
         head: &CertifiedHead,
         state: Arc<ChainState>,
     ) -> bool {
-        Verified::verify_head(env.get_committee(), head).is_some_and(|certificate| {
-            let head = voter.commit_block(&state, &certificate);
-            head.is_some_and(|head| self.advance_head(env, (head, certificate), state))
-        })
+        let has_advanced =
+            Verified::verify_head(env.get_committee(), head).is_some_and(|certificate| {
+                let head = voter.commit_block(&state, &certificate);
+                head.is_some_and(|head| self.advance_head(env, (head, certificate), state))
+            });
+        if has_advanced && let Some(record) = self.build_head_record(voter) {
+            env.log(record);
+        }
+        has_advanced
+    }
+
+    /// C6. A set without header votes needs no such record, and its logs keep their format.
+    pub fn build_head_record(&self, voter: &Voter) -> Option<Record> {
+        let head = self.head.as_ref().filter(|_| voter.are_header_votes_permitted())?;
+        Some(Record::State(StateRecord::StoredHead(head.votes.body)))
     }
 
     /// Moves the committed head, and returns whether its height rose.

@@ -1,8 +1,9 @@
 //! D6: the offline replacement of a lost vote log, for when too many are lost for a Rejoin to commit.
 //!
 //! Every quorum contains one of any f + 1 validators. So the logs of f + 1 donors hold the
-//! certificates and the data behind every block that can have committed. A validator that adopts
-//! them, and votes only above them, cannot contradict a commit.
+//! certificates behind every block that can have committed. A validator that adopts them, and votes
+//! only above them, cannot contradict a commit. Only a majority stores a block (C3), so the donors
+//! may lack the data, and nothing could then commit again (C6).
 //!
 //! That holds within one validator set. If a seal has committed, a donor has built it and holds a certificate
 //! of it. The set that it names has then committed nothing only if f + 1 of its own members are donors
@@ -15,8 +16,8 @@ use kiravale_kernel::Verified;
 use kiravale_types::encoding::decode;
 use kiravale_types::governance::SetChange;
 use kiravale_types::{
-    AbortCertificate, Committee, Digest, EntryKind, FaultReport, SecretKey, Signed, ValidatorIndex,
-    ValidatorSet, Vote, VoteKind,
+    AbortCertificate, Committee, Digest, EntryKind, Epoch, FaultReport, Header, SecretKey, Signed,
+    ValidatorIndex, ValidatorSet, View, Vote, VoteKind,
 };
 
 use super::{UNKNOWN_START_COUNTER, Witness};
@@ -44,6 +45,10 @@ pub enum ReconstructionError {
         "the donor logs hold a notarized seal, so validator set {set_number} may have certified records; {found} of its keys belong to donors, expected at least {expected}"
     )]
     TooFewDonorsInNextSet { set_number: u64, found: usize, expected: usize },
+    #[error(
+        "the donor logs hold a notarization of view {view} in epoch {epoch}, but no donor stores its block"
+    )]
+    MissingBlock { epoch: Epoch, view: View },
 }
 
 /// Returns whether `records` hold a state loss that no Rejoin has ended (D4).
@@ -95,6 +100,7 @@ pub fn reconstruct_log(
     if found < expected {
         return Err(ReconstructionError::TooFewDonors { found, expected });
     }
+    check_data(committee, &merged)?;
     merged.records.iter().try_for_each(|it| check_next_set(committee, &merged, it))?;
 
     let MergedLog { records, certificates, skip_certificates, accepted, .. } = merged;
@@ -132,6 +138,28 @@ pub fn verify_logged_message(message: &Message, committee: &Committee) -> bool {
         Message::SkipCertificate(skip) => Verified::verify_skip(committee, skip.clone()).is_some(),
         _ => message.get_vote().is_some_and(|vote| committee.verify(vote)),
     }
+}
+
+/// C6: fails if no donor stores the highest notarized head. One that has built a block also stores its
+/// ancestors, and every commit is among those.
+fn check_data(committee: &Committee, merged: &MergedLog) -> Result<(), ReconstructionError> {
+    let certified = merged.certificates.keys().filter(|vote| vote.kind != VoteKind::Nullify);
+    let Some(highest) = certified.max_by_key(|vote| vote.get_slot()) else { return Ok(()) };
+    // A donor is among the voters. It has built the head, unless it cast a header vote.
+    if merged.header_vote_slot < Some(highest.get_slot()) {
+        return Ok(());
+    }
+    let seal = committee.get_opening_seal().map(|seal| seal.head.header);
+    let first_head = seal.unwrap_or_else(|| Header::new_genesis(committee)).compute_hash();
+    let is_covered_by =
+        |head: &Vote| head.digest == highest.digest || head.get_slot() >= highest.get_slot();
+    let is_stored = matches!(highest.kind, VoteKind::Accept | VoteKind::Commit)
+        || highest.digest == first_head
+        || merged.digests.contains(&highest.digest)
+        || merged.stored_heads.iter().any(is_covered_by);
+    let error =
+        ReconstructionError::MissingBlock { epoch: highest.epoch, view: View(highest.round) };
+    is_stored.then_some(()).ok_or(error)
 }
 
 /// Fails if `record` is a seal that can have committed, and a quorum of the set that it names can have
@@ -242,6 +270,9 @@ struct MergedLog {
     skip_certificates: Vec<Record>,
     /// The highest accept vote. Its chain holds every block of its epoch with n accept votes (O3).
     accepted: Option<Vote>,
+    /// The highest slot with a header vote, a donor's own or in a notarization.
+    header_vote_slot: Option<(Epoch, u64)>,
+    stored_heads: Vec<Vote>,
 }
 
 impl MergedLog {
@@ -258,6 +289,10 @@ impl MergedLog {
                 self.accepted = self.accepted.max(*accepted);
                 return true;
             }
+            Record::State(StateRecord::StoredHead(vote)) => {
+                self.stored_heads.push(*vote);
+                return true;
+            }
             Record::State(StateRecord::Evidence(_)) => {
                 self.records.push(record.clone());
                 return true;
@@ -271,6 +306,11 @@ impl MergedLog {
     }
 
     fn insert_message(&mut self, message: &Message) {
+        let header_vote = match message {
+            Message::Notarization(_) => message.get_certified_vote(),
+            _ => message.get_vote().map(|vote| vote.body).filter(|it| it.kind == VoteKind::Header),
+        };
+        self.header_vote_slot = self.header_vote_slot.max(header_vote.map(|vote| vote.get_slot()));
         if let Some(vote) = message.get_certified_vote() {
             self.certificates.insert(vote, message.clone().into());
             return;

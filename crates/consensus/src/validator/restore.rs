@@ -87,6 +87,7 @@ impl Validator {
         self.context.evidence.append_records(&mut records);
         self.context.lanes.append_records(&mut records);
         self.context.chain.append_records(&mut records, committee.get_first_epoch());
+        records.extend(self.context.chain.build_head_record(&self.context.voter));
         records.extend(
             self.instance.get_retained_messages(&self.context).into_iter().map(Record::from),
         );
@@ -124,7 +125,7 @@ impl Replay {
                 self.starts.log_identity = Some(identity)
             }
             Record::State(StateRecord::Evidence(logged)) => evidence.restore_evidence(logged),
-            Record::State(StateRecord::Witnessed { .. }) => {}
+            Record::State(StateRecord::Witnessed { .. } | StateRecord::StoredHead(_)) => {}
             Record::State(StateRecord::Started(counter)) => {
                 self.starts.start_counter = self.starts.start_counter.max(Some(counter))
             }

@@ -12,7 +12,9 @@ use kiravale_consensus::{
 use kiravale_ledger::{
     FileSystem, MemoryFileSystem, Recovery, StorageKey, UnauthenticatedLog, VoteLog,
 };
-use kiravale_types::{ChainState, Epoch, Mode, Timestamp, ValidatorIndex, View};
+use kiravale_types::{
+    ChainState, Digest, Epoch, Mode, Timestamp, ValidatorIndex, View, Vote, VoteKind,
+};
 
 use super::ledger::repair_checksum;
 use crate::Target;
@@ -101,12 +103,15 @@ impl LogRecordTarget {
             Message::Block(block) => Record::State(StateRecord::Block(block)),
             message => Record::from(message),
         };
+        let head =
+            Vote { kind: VoteKind::Finalize, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
         let others = [
             Record::Batch(samples::sign_batch(0, &[samples::sign_request(0)])),
             Record::State(StateRecord::Started(1)),
             Record::State(StateRecord::StateLost),
             Record::State(StateRecord::Rejoined(Epoch(0), View(1))),
             Record::State(StateRecord::Reconstructed { slot: (Epoch(0), 1), accepted: None }),
+            Record::State(StateRecord::StoredHead(head)),
         ];
         Self(samples::build_messages(3).into_iter().map(convert_message).chain(others).collect())
     }

@@ -76,6 +76,10 @@ pub fn reconstruct_vote_log(data_directory: &Path, donor_paths: &[PathBuf]) -> R
                  into one of them; if none names that set, these donors cannot rule out a fork",
                 ValidatorSetHistory::FILE_NAME
             ),
+            ReconstructionError::MissingBlock { .. } => anyhow!(
+                "{error}; pass the logs of all donors; if these are all, that block may be certified \
+                 and is on no remaining disk, so the ledger cannot continue"
+            ),
             _ => error.into(),
         })
         .with_context(|| format!("cannot use the donor logs {donor_paths:?}"))?;
