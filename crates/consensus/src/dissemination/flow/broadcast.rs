@@ -94,10 +94,13 @@ impl Broadcast {
         for recipient in disconnected.into_iter().map(Recipient::One) {
             env.push_action(Action::SendBatch(recipient, batch.clone(), Route::Direct, MAX_SLACK));
         }
-        // The link of a failed peer stays open for 3 s, in which its clients' backlog needs the uplink.
-        if now < env.grants.uplink_full_until && env.peers.has_quorum() {
-            recipients.retain(|&peer| env.peers.get_alive().contains(peer));
-        }
+        // The link of a failed peer can stay open, while its clients' backlog needs the uplink. A stalled
+        // peer downloads what it has missed.
+        let is_uplink_full = now < env.grants.uplink_full_until;
+        recipients.retain(|&peer| {
+            env.peers.get_alive().contains(peer)
+                || !(env.peers.has_quorum() && (is_uplink_full || env.peers.is_stalled(peer)))
+        });
         let copy_count = (self.copy_budget.get_balance(now) / byte_count).min(recipients.len());
         self.copy_budget.take_tokens(copy_count * byte_count, now);
         let groups = self.select_routes(
