@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use kiravale_kernel::VoteMessage;
 use kiravale_types::{
-    BatchId, Block, BlockInputs, ChainState, Digest, EntryKind, Timestamp, ValidatorSet, View,
-    VoteKind,
+    BatchId, Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
 };
 
 use super::{Bft, MAX_PIPELINE_DEPTH};
@@ -25,9 +24,6 @@ pub(super) struct OwnBuild {
 
 impl Bft {
     pub(super) fn poll_proposer(&mut self, context: &mut Context) {
-        if let Some(parent) = self.find_early_parent(context) {
-            return self.poll_early_proposal(context, parent);
-        }
         let view = self.get_voting_view(context);
         let is_proposer = self.term.leader == context.env.config.own_index
             && context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
@@ -37,12 +33,7 @@ impl Bft {
         if !is_proposer {
             return;
         }
-        // An early block may extend a view that has been nullified instead of notarized.
-        let is_usable = |own: &OwnBuild| {
-            own.view == view
-                && context.voter.find_parent(&self.certificates, (own.parent_view, view)).is_ok()
-        };
-        if let Some(OwnBuild { id, parent_view, .. }) = self.build.filter(is_usable) {
+        if let Some(OwnBuild { id, parent_view, .. }) = self.build.filter(|own| own.view == view) {
             match context.chain.tree.get_own_block(id) {
                 Ok(block) => {
                     let head = block.header.compute_hash();
@@ -58,66 +49,6 @@ impl Bft {
         }
     }
 
-    /// B9: the next leader starts its term once it has voted in the last view of the current one, so that
-    /// voters hold its proposals when they get that view's notarization. It returns the view and state to
-    /// extend, until the own votes have reached those proposals.
-    fn find_early_parent(&self, context: &Context) -> Option<(View, Arc<ChainState>)> {
-        let (Context { env, chain, voter, .. }, current) = (context, self.current.view);
-        if env.is_stopping || self.has_given_up(context) {
-            return None;
-        }
-        let last_view = self.terms.get_last_view(current);
-        let last_vote = self.get_last_notarize_vote(context).filter(|it| it.round == last_view.0);
-        let (leader, (view, head)) = match last_vote {
-            Some(vote) => {
-                let state = chain.tree.get_state(&vote.digest)?;
-                let proposal = self.early_proposal.filter(|&(view, _)| view > last_view);
-                let leader = self.schedule.get_slot_leader(state, last_view.next());
-                (leader, proposal.unwrap_or((last_view, vote.digest)))
-            }
-            None => {
-                let views = self.get_voting_view(context)..last_view;
-                (self.term.leader, self.early_proposal.filter(|it| views.contains(&it.0))?)
-            }
-        };
-        let is_permitted = leader == env.config.own_index
-            && view < self.terms.get_last_view(last_view.next())
-            && view.0 - current.0 < MAX_PIPELINE_DEPTH
-            && voter.can_cast(VoteKind::Propose, self.epoch, view.next().0);
-        Some((view, chain.tree.get_state(&head).filter(|_| is_permitted)?.clone()))
-    }
-
-    fn poll_early_proposal(
-        &mut self,
-        context: &mut Context,
-        (parent_view, parent): (View, Arc<ChainState>),
-    ) {
-        let view = parent_view.next();
-        if let Some(build) = self.build.filter(|own| own.view == view) {
-            if let Ok(block) = context.chain.tree.get_own_block(build.id) {
-                let head = block.header.compute_hash();
-                context.env.count_branch("proposal_early");
-                context.env.request_poll();
-                self.early_proposal = Some((view, head));
-                self.send_proposal(context, (parent_view, view), head, Some(block));
-            }
-            return;
-        }
-        // Only `select_inputs` proposes a seal.
-        let is_seal_next = context.switch_policy.can_seal || parent.registry.is_set_change_due();
-        if is_seal_next
-            || self.is_chain_closed(context, &parent)
-            || !context.env.is_due(self.propose_at)
-        {
-            return;
-        }
-        let inputs = BlockInputs { tips: self.select_tips(context, &parent), ..Default::default() };
-        if !inputs.tips.is_empty() {
-            let timestamp = context.env.choose_timestamp(parent.header.timestamp);
-            self.start_build(context, (parent_view, view), &parent, timestamp, inputs);
-        }
-    }
-
     fn start_proposal(&mut self, context: &mut Context, view: View) -> Readiness<()> {
         let parent_view = if view == self.current.view {
             self.certificates.find_parent_view(context, view)?
@@ -126,7 +57,7 @@ impl Bft {
         };
         let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
         let are_views_failing = self.are_views_failing(context);
-        let env = &mut context.env;
+        let Context { env, lanes, chain, .. } = context;
         // C8: only a block can mark a failed leader.
         let has_mark = inputs.failed_leader.is_some() && self.current.pending_since.is_some();
         if inputs.tips.is_empty() && inputs.system_entry.is_none() && !has_mark {
@@ -147,26 +78,13 @@ impl Bft {
         } else {
             env.choose_timestamp(parent.header.timestamp)
         };
-        self.start_build(context, (parent_view, view), &parent, timestamp, inputs);
         // G4: nothing is ordered between a handover and a due seal, so pacing would only add to that pause.
-        if is_handover && parent.registry.is_set_change_due() {
-            self.propose_at = context.env.get_time();
-        }
-        Ok(())
-    }
-
-    fn start_build(
-        &mut self,
-        Context { env, lanes, chain, .. }: &mut Context,
-        (parent_view, view): (View, View),
-        parent: &ChainState,
-        timestamp: Timestamp,
-        inputs: BlockInputs,
-    ) {
-        self.term.window.record_block(view, lanes.count_bytes(env, parent, &inputs.tips));
-        let id = chain.tree.start_own_build(env, lanes, parent, (self.epoch, timestamp), inputs);
+        let is_paced = !parent.registry.is_set_change_due() || !is_handover;
+        self.propose_at = env.get_time() + env.timing.block_interval * u32::from(is_paced);
+        self.term.window.record_block(view, lanes.count_bytes(env, &parent, &inputs.tips));
+        let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
-        self.propose_at = env.get_time() + env.timing.block_interval;
+        Ok(())
     }
 
     /// F6, C9.
