@@ -25,6 +25,22 @@ const REJOIN: Bounds = Bounds { loses_state: true, ..OPTIMISTIC };
 const SET_CHANGE: Bounds = Bounds { epoch_count: 3, changes_set: true, ..BFT };
 const ROTATION: Bounds = Bounds { rotates_key: true, ..SET_CHANGE };
 
+/// A quorum is four, and a majority three.
+const HEADER_VOTES: Bounds =
+    Bounds { validator_count: 5, votes_on_headers: true, term_length: 2, ..BFT };
+const SEPARATE: Bounds = Bounds { separates_proposals: true, ..HEADER_VOTES };
+/// The smallest set in which a majority is below a quorum, and two quorums share one honest validator.
+const SEVEN: Bounds = Bounds { validator_count: 7, ..SEPARATE };
+const THREE_VIEWS: Bounds = Bounds { view_count: 3, ..SEPARATE };
+/// A seal, a child of it, and a proposal on that child, in one term.
+const AFTER_SEAL: Bounds = Bounds {
+    epoch_count: 3,
+    branch_count: 1,
+    term_length: 3,
+    starts_in_bft_mode: true,
+    ..THREE_VIEWS
+};
+
 /// `committed_block_counts` shows that the search reached the end of `bounds`.
 #[track_caller]
 fn assert_no_violation(bounds: Bounds, committed_block_counts: &[usize]) {
@@ -134,6 +150,51 @@ fn holds_across_a_rotation_whose_retired_key_still_votes() {
     assert_no_violation(ROTATION, &[0, 2, 1]);
 }
 
+#[test]
+fn holds_for_five_validators_in_optimistic_mode() {
+    assert_no_violation(Bounds { validator_count: 5, ..REJOIN }, &[2]);
+}
+
+#[test]
+fn holds_with_header_votes_and_all_calls_in_any_order() {
+    assert_no_violation(HEADER_VOTES, &[0, 2]);
+}
+
+#[test]
+fn holds_with_header_votes_in_two_views() {
+    for validator_count in 4..=7 {
+        assert_no_violation(Bounds { validator_count, epoch_count: 3, ..SEPARATE }, &[0, 2, 1]);
+    }
+}
+
+#[test]
+fn holds_with_header_votes_in_three_views() {
+    assert_no_violation(THREE_VIEWS, &[0, 3]);
+}
+
+#[test]
+fn holds_for_seven_validators_with_header_votes_in_three_views() {
+    assert_no_violation(Bounds { view_count: 3, term_length: 3, ..SEVEN }, &[0, 3]);
+}
+
+#[test]
+fn holds_with_header_votes_after_a_seal() {
+    assert_no_violation(AFTER_SEAL, &[0, 3, 1]);
+}
+
+#[test]
+fn holds_with_header_votes_after_a_handover_and_a_rejoin() {
+    assert_no_violation(Bounds { depth: 1, loses_state: true, ..SEPARATE }, &[1, 2]);
+}
+
+#[test]
+fn holds_with_header_votes_across_a_rotation() {
+    for bounds in [SEPARATE, SEVEN] {
+        let bounds = Bounds { epoch_count: 3, changes_set: true, rotates_key: true, ..bounds };
+        assert_no_violation(bounds, &[0, 2, 1]);
+    }
+}
+
 /// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
     ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
@@ -154,6 +215,8 @@ define_mutation_tests! {
     detects_unsynced_seal: (UnsyncedSeal, SET_CHANGE) => CommitOrder,
     detects_counted_retired_key: (CountedRetiredKey, ROTATION) => CommitOrder,
     detects_forgotten_notarize_vote: (ForgottenNotarizeVote, BFT) => CommitOrder,
+    detects_forgotten_header_vote: (ForgottenHeaderVote, SEPARATE) => CommitOrder,
+    detects_forgotten_header_vote_of_seven: (ForgottenHeaderVote, SEVEN) => CommitOrder,
     detects_forgotten_finalize_vote: (ForgottenFinalizeVote, BFT) => CommitOrder,
     detects_forgotten_nullify_vote: (ForgottenNullifyVote, BFT) => CommitOrder,
 }

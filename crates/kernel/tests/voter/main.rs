@@ -1,17 +1,19 @@
 //! The requests that a correct policy never makes, and that the kernel must refuse.
 
+mod header_votes;
+
 use std::sync::Arc;
 
 use kiravale_kernel::readiness::NotReady;
 use kiravale_kernel::{
     AbortedEpoch, CertifiedViews, Parent, SignedHistory, Skip, SkipCertificate, SyncTicket,
-    TermLength, Verified, VoteLog, VoteMessage, Voter,
+    TermLength, Verified, ViewCertificate, VoteLog, VoteMessage, Voter,
 };
 use kiravale_types::VoteKind::{Accept, Commit, Finalize, Notarize};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     AbortCertificate, Block, BlockInputs, ChainState, Digest, Epoch, FaultReport, Handover, Header,
-    Height, Mode, Timestamp, ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
+    Height, Mode, Request, Timestamp, ValidatorIndex, View, Vote, VoteCertificate, VoteKind,
 };
 
 const OWN_INDEX: ValidatorIndex = ValidatorIndex(0);
@@ -190,7 +192,7 @@ fn later_finalization_permits_no_finalize_vote_in_a_nullified_view() {
     let Fixture { mut voter, mut log, .. } = fixture;
     let mut views = CertifiedViews::new(&voter, EPOCH);
     for notarization in notarizations {
-        views.insert_certificate(&mut log, notarization);
+        views.insert_certificate(&mut log, notarization.into());
     }
     assert!(voter.vote_nullify(&mut log, EPOCH, View(1)));
     assert!(!voter.vote_finalize(&mut log, &views, View(3)));
@@ -201,12 +203,16 @@ fn later_finalization_permits_no_finalize_vote_in_a_nullified_view() {
 }
 
 impl VoteLog for TestLog {
-    fn append_certificate(&mut self, certificate: &Verified<VoteCertificate>) {
-        self.kinds.push(certificate.body.kind);
+    fn append_certificate(&mut self, certificate: &ViewCertificate) {
+        self.kinds.push(certificate.get_vote().kind);
     }
 
     fn append_vote(&mut self, message: &VoteMessage) -> SyncTicket {
         self.kinds.push(message.get_vote().body.kind);
+        SyncTicket(self.kinds.len() as u64)
+    }
+
+    fn request_sync(&mut self) -> SyncTicket {
         SyncTicket(self.kinds.len() as u64)
     }
 
@@ -246,7 +252,11 @@ fn rejoin_in_an_optimistic_epoch_leaves_only_its_abort_history_and_a_nullify_vot
 
 impl Fixture {
     fn new(mode: Mode) -> Self {
-        let consortium = TestConsortium::new(4, 0);
+        Self::with_validators(4, mode)
+    }
+
+    fn with_validators(validator_count: usize, mode: Mode) -> Self {
+        let consortium = TestConsortium::new(validator_count, 0);
         let (committee, key) = (consortium.committee.clone(), consortium.validator_keys[0].clone());
         let root =
             Arc::new(ChainState { epoch: EPOCH, mode, ..ChainState::new_genesis(&committee) });
@@ -257,7 +267,16 @@ impl Fixture {
     }
 
     fn build_child(&self, parent: &ChainState, time_ms: u64) -> (Arc<Block>, Arc<ChainState>) {
-        let inputs = BlockInputs::default();
+        self.build_block(parent, time_ms, None)
+    }
+
+    fn build_block(
+        &self,
+        parent: &ChainState,
+        time_ms: u64,
+        system_entry: Option<Request>,
+    ) -> (Arc<Block>, Arc<ChainState>) {
+        let inputs = BlockInputs { system_entry, ..BlockInputs::default() };
         let header = Header {
             height: parent.header.height.next(),
             parent: parent.head,
@@ -267,7 +286,9 @@ impl Fixture {
             ..parent.header
         };
         let block = Block { header, inputs };
-        let state = parent.apply_block(&self.consortium.committee, &block, []).unwrap();
+        let state = parent
+            .apply_block(&self.consortium.committee, &block, &block.inputs.system_entry)
+            .unwrap();
         (Arc::new(block), Arc::new(state))
     }
 
@@ -277,7 +298,9 @@ impl Fixture {
         round: u64,
         digest: Digest,
     ) -> Verified<VoteCertificate> {
-        let votes = self.consortium.sign_by_many(Vote { kind, epoch: EPOCH, round, digest }, 3);
+        let (vote, quorum) =
+            (Vote { kind, epoch: EPOCH, round, digest }, self.consortium.committee.get_quorum());
+        let votes = self.consortium.sign_by_many(vote, quorum);
         Verified::verify_certificate(&self.consortium.committee, Arc::new(votes)).unwrap()
     }
 
@@ -306,7 +329,7 @@ fn skip_needs_every_nullification_or_the_statements_of_f_plus_one_validators() {
     let mut fixture = Fixture::new(Mode::Bft);
     let mut views = CertifiedViews::new(&fixture.voter, EPOCH);
     let nullification = fixture.certify_vote(VoteKind::Nullify, 1, Digest::ZERO);
-    views.insert_certificate(&mut fixture.log, nullification);
+    views.insert_certificate(&mut fixture.log, nullification.into());
     assert!(fixture.voter.sign_skip(&views, View(5)).is_some());
     assert!(fixture.voter.sign_skip(&views, View(9)).is_none());
 
