@@ -1,23 +1,28 @@
-//! An exhaustive model check of `kiravale-kernel`, with four validators.
+//! An exhaustive model check of `kiravale-kernel`, with four to seven validators.
 //!
-//! Three validators are honest. Each is a real `Voter` under a policy that makes any call, in any
-//! order, with any block and any existing certificate, and that restarts it at any time. The fourth
-//! is Byzantine: it has cast every possible vote, so two honest votes make a quorum, and it reports
-//! every abort history that it can assemble. Every block is proposed in every view, and an abort
-//! certificate always exists.
+//! n - f validators are honest. Each is a real `Voter` under a policy that makes any call, in any
+//! order, with any block and any existing certificate, and that restarts it at any time. The others
+//! are Byzantine: they have signed every possible vote and attestation, so q - f honest votes make a
+//! quorum, and they report every abort history that they can assemble. Every block is proposed in
+//! every view, and an abort certificate always exists.
 //!
 //! Validators affect one another only through certificates, and a certificate never ceases to exist.
-//! So a state of the search is a set of certificates. For each state, the search enumerates all
+//! So a state of the search is a set of certificates. For each state, the search enumerates the maximal
 //! executions of one validator that has those certificates. A further certificate can form if some
-//! three of these executions together hold the votes for it and for all the others.
+//! n - f of these executions together hold the votes and attestations for it and for all the others.
 //!
 //! That covers every real execution. It also admits some in which a vote uses a certificate that
 //! forms later, which the proofs in `docs/protocol.md` do not exclude either. Sibling blocks that no
-//! certificate names are interchangeable, so only the first is tried.
+//! certificate names are interchangeable, so only the first is tried. A proposal is signed directly
+//! after its check, and gets the nullifications only if it skips a view.
+//!
+//! With [`Bounds::votes_on_headers`], a validator holds a block's data exactly if its policy passes the
+//! built state, so every subset of validators may hold it. The kernel's own verification defines how
+//! many voters and attesters a notarization needs.
 //!
 //! A second abort is searched from one fixed execution of the first ([`Bounds::follows_abort`]).
 //! A set change keeps every key, so that each old signature still verifies ([`Bounds::changes_set`]).
-//! Or it rotates the Byzantine validator's key, and both keys vote ([`Bounds::rotates_key`]).
+//! Or it rotates a Byzantine validator's key, and both keys vote ([`Bounds::rotates_key`]).
 //! Retired keys can certify any seal, so the set that each proposed seal opens always exists.
 //! Liveness, the rejoin in BFT mode (D4) and reconstruction (D6) are not modeled.
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::encrypted_payload::{HEADER_BYTES, PREFIX, SLOT_BYTES, TAG_BYTES};
+use kiravale_types::evidence::Offense;
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::{
     EncryptionPublicKey, GovernanceAction, GovernanceEntry, INITIAL_PROTOCOL, KEY_GRACE_PERIOD,
@@ -13,8 +14,8 @@ use kiravale_types::governance::{
 use kiravale_types::quota::Quota;
 use kiravale_types::stream::{StreamGrant, StreamKey, StreamUpdate, WriterSet, Writers};
 use kiravale_types::{
-    Addresses, BlockDraft, Digest, MemberId, Position, Registry, Request, RequestContent,
-    SecretKey, StreamVersion, Timestamp,
+    Addresses, BlockDraft, Digest, EntryKind, Epoch, MemberId, Position, Registry, Request,
+    RequestContent, SecretKey, StreamVersion, Timestamp, ValidatorIndex, Vote, VoteKind,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -319,4 +320,24 @@ fn from_protocol_5_no_record_is_encrypted_for_a_key_that_was_retired_before_the_
         }
     }
     assert!(skipped_count > 50);
+}
+
+/// C1: a verifier of release 0.5.0 cannot decode a header vote.
+#[test]
+fn evidence_with_a_header_vote_is_recorded_only_under_protocol_6() {
+    for protocol in PROTOCOLS {
+        for (kind, is_recorded) in [(VoteKind::Notarize, true), (VoteKind::Header, protocol >= 6)] {
+            let accused = ValidatorIndex(1);
+            let votes = [(VoteKind::Notarize, 1), (kind, 2)].map(|(kind, byte)| {
+                let vote = Vote { kind, epoch: Epoch(0), round: 1, digest: Digest([byte; 32]) };
+                CONSORTIUM.sign(vote, accused).into()
+            });
+            let evidence = CONSORTIUM.build_evidence(accused, Offense::ConflictingVotes(votes));
+            let content = TestConsortium::build_content(1, &encode(&evidence));
+            let content = RequestContent { kind: EntryKind::Evidence, ..content };
+            let entry = Request::sign(evidence.ledger_id, &CONSORTIUM.validator_keys[0], &content);
+            let block = Chain::new(protocol).commit_requests(&[entry.unwrap()]);
+            assert_eq!(block.skipped.is_empty(), is_recorded, "{kind:?} in protocol {protocol}");
+        }
+    }
 }
