@@ -120,7 +120,7 @@ struct RunArguments {
     /// Multiplies the rate of every load phase.
     #[arg(long, default_value_t = 1.0)]
     load_scale: f64,
-    /// Replaces the workload's seed, which also determines the leaders and their draws.
+    /// Replaces the workload's seed, which also determines the leaders.
     #[arg(long)]
     seed: Option<u64>,
 }
@@ -200,13 +200,15 @@ fn run_search(
     };
     let mut best_score = f64::NEG_INFINITY;
     let report_progress = |run_number: usize, finding: &Finding| {
-        let Finding { score, lost_draw_count, .. } = *finding;
+        let Finding { score, faulty_term_count, .. } = *finding;
         if score > COMMIT_RESUME_TIMEOUT.as_secs_f64() {
             write_finding(&run_number.to_string(), finding)?;
         }
         if score > best_score {
             best_score = score;
-            eprintln!("run {run_number}: score {score:.2}, {lost_draw_count} lost draws");
+            eprintln!(
+                "run {run_number}: score {score:.2}, {faulty_term_count} failed terms of colluders"
+            );
             write_finding("best", finding)?;
         }
         Ok(())

@@ -23,7 +23,7 @@ pub enum Selector {
     Random(usize),
     /// `leader`: the sequencer, or the current leader.
     Leader,
-    /// `next_leaders:K`: the VRF winner of the first view after an abort, then its successors (B5).
+    /// `next_leaders:K`: the scheduled leaders of the next BFT terms (C8).
     NextLeaders(usize),
     /// `busiest_ingress`: the validator of the most active member.
     BusiestIngress,

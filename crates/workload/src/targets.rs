@@ -15,9 +15,7 @@ use crate::{Selector, Workload, rank_members};
 pub struct Leadership {
     /// The sequencer or the current leader, if known.
     pub leader: Option<ValidatorIndex>,
-    /// All validators by increasing VRF output for the next open view (B6).
-    pub vrf_order: Vec<ValidatorIndex>,
-    /// All validators, as the scheduled leaders of the views after that one (B5).
+    /// All validators, as the scheduled leaders of the next terms (C8).
     pub rotation: Vec<ValidatorIndex>,
 }
 
@@ -66,7 +64,7 @@ impl TargetContext<'_> {
         let sum_round_trips = |origins: &[ValidatorIndex], validator| -> Duration {
             origins.iter().map(|&origin| topology.get_round_trip(origin, validator)).sum()
         };
-        let Leadership { leader, vrf_order, rotation } = &self.leadership;
+        let Leadership { leader, rotation } = &self.leadership;
         let all: Vec<_> = self.workload.iter_permanent_validators().collect();
         let mut candidates = all.clone();
         let count = match selector {
@@ -87,13 +85,11 @@ impl TargetContext<'_> {
                 Some(*count)
             }
             Selector::Leader => {
-                candidates = leader.iter().chain(vrf_order).copied().collect();
+                candidates = leader.iter().chain(rotation).copied().collect();
                 Some(1)
             }
             Selector::NextLeaders(count) => {
-                let winner = vrf_order.iter().find(|&&validator| !is_excluded(validator));
-                let successors = rotation.iter().filter(|&validator| Some(validator) != winner);
-                candidates = winner.into_iter().chain(successors).copied().collect();
+                candidates = rotation.clone();
                 Some(*count)
             }
             Selector::BusiestIngress => {
@@ -141,8 +137,7 @@ mod tests {
             labels: &HashMap::from([("first".to_owned(), vec![ValidatorIndex(5)])]),
             leadership: Leadership {
                 leader: Some(ValidatorIndex(2)),
-                vrf_order: [2, 4, 0, 1, 3, 5, 6].map(ValidatorIndex).into(),
-                rotation: [6, 4, 2, 1, 0, 3, 5].map(ValidatorIndex).into(),
+                rotation: [4, 6, 2, 1, 0, 3, 5].map(ValidatorIndex).into(),
             },
         };
         let selectors: Vec<_> =

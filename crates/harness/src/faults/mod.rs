@@ -239,7 +239,7 @@ impl Injector<'_> {
         let faulty = self.faulty.lock().iter().chain(excluded).copied().collect();
         let context = TargetContext {
             workload: self.setup.workload,
-            leadership: self.predict_leadership(&faulty)?,
+            leadership: self.predict_leadership(&faulty),
             faulty,
             includes_whole_sites,
             labels: &self.labels.lock(),

@@ -32,8 +32,6 @@ pub(super) const CORE_ROUND: Cost = Cost::new(25.0, 2.0, 0.0);
 pub(super) const SIGN: Cost = Cost::new(0.0, 25.0, 1.2);
 /// One signature alone: that of a batch from another validator than its owner.
 pub(super) const VERIFY_SINGLE: Duration = Duration::from_micros(40);
-/// An item is a VRF proof that the core verifies.
-pub(super) const VERIFY_VRF: Cost = Cost::new(0.0, 1240.0, 0.0);
 /// An item is a record.
 pub(super) const WRITE_LOG: Cost = Cost::new(30.0, 0.5, 0.45);
 /// An item is a request.

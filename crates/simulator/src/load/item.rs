@@ -38,8 +38,10 @@ pub enum Kind {
     FetchedBatch,
     Announcements,
     Proposal,
-    /// Accept or notarize.
+    /// An accept, notarize or header vote.
     FirstVote,
+    /// One that follows a header vote.
+    Attestation,
     /// Commit or finalize.
     SecondVote,
     /// A complaint, an abort, an abort history or a nullify vote.
@@ -79,14 +81,17 @@ impl Item {
             Message::Announcements(_) => Kind::Announcements,
             Message::Fetch(_) => Kind::Fetch,
             Message::Vote(vote) => match vote.body.kind {
-                VoteKind::Accept | VoteKind::Notarize => Kind::FirstVote,
+                VoteKind::Accept | VoteKind::Notarize | VoteKind::Header => Kind::FirstVote,
                 VoteKind::Commit | VoteKind::Finalize => Kind::SecondVote,
                 _ => Kind::FailureVote,
             },
             Message::Complaint(_) | Message::Abort(_) | Message::AbortHistory(_) => {
                 Kind::FailureVote
             }
-            Message::Certificate(_) | Message::Head(_) => Kind::Certificate,
+            Message::Attestation(_) => Kind::Attestation,
+            Message::Certificate(_) | Message::Notarization(_) | Message::Head(_) => {
+                Kind::Certificate
+            }
             Message::OptimisticProposal(_) | Message::BftProposal(_) | Message::Block(_) => {
                 Kind::Proposal
             }

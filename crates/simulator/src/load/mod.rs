@@ -47,7 +47,7 @@ pub use self::processors::Thread;
 use self::processors::{ProcessId, Processors};
 use self::recorder::Recorder;
 pub use self::report::{
-    ControlRates, Draw, IntervalReport, Latencies, LoadReport, ModeSwitch, Table,
+    ControlRates, FailedTerm, IntervalReport, Latencies, LoadReport, ModeSwitch, Table,
 };
 use self::requests::RequestFactory;
 pub use self::settings::LoadSettings;
@@ -155,7 +155,7 @@ impl Simulation {
         let validator_count = workload.topology.get_validator_count();
         let mut consortium =
             Arc::unwrap_or_clone(get_consortium(validator_count, workload.clients.count));
-        // The ledger id determines the leaders and the draws.
+        // The ledger id determines the leaders.
         consortium.genesis.name = format!("seed {}", workload.seed);
         let mut committee = Committee::new(&consortium.genesis);
         let check_log = committee.start_check_log();

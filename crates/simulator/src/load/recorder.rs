@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use kiravale_consensus::{Action, Message, Status};
-use kiravale_types::{Digest, Epoch, Mode, ValidatorIndex, VoteKind};
+use kiravale_consensus::{Action, Message, Status, TermLength};
+use kiravale_types::{Epoch, Mode, ValidatorIndex, View, VoteKind};
 
 use super::links::LinkId;
 use super::processors::{Thread, sum_process_time};
-use super::report::{ControlRates, Draw, IntervalReport, Latencies, LoadReport, ModeSwitch};
+use super::report::{ControlRates, FailedTerm, IntervalReport, Latencies, LoadReport, ModeSwitch};
 use super::requests::RequestIndex;
 use super::{Environment, Task};
 use crate::BranchCounts;
@@ -37,18 +37,10 @@ pub(super) struct Recorder {
     commit_gaps: Vec<(Duration, Duration)>,
     epoch: Epoch,
     mode_switches: Vec<ModeSwitch>,
-    draws: BTreeMap<(Epoch, u64), OpenView>,
-    /// By honest validator: its accept and notarize votes since time 0.
+    failed_terms: BTreeMap<(Epoch, u64), FailedTerm>,
+    /// By honest validator: its first votes since time 0.
     vote_counts: BTreeMap<ValidatorIndex, usize>,
     samples: BTreeMap<Duration, Sample>,
-}
-
-#[derive(Default)]
-struct OpenView {
-    /// The time of the first honest proposal.
-    at_s: Option<f64>,
-    /// By VRF output: whether its proposer is a colluder.
-    outputs: BTreeMap<Digest, bool>,
 }
 
 /// The counters at one time.
@@ -101,11 +93,11 @@ impl Environment {
         time.as_secs_f64() / (offset - *start).max(SAMPLE_INTERVAL).as_secs_f64()
     }
 
-    /// Records the new epoch and the VRF proofs, if any, in a round of the core of `validator`.
+    /// Records the new epoch and the failed term, if any, in a round of the core of `validator`.
     pub(super) fn record_round(
         &mut self,
         validator: ValidatorIndex,
-        status: &Status,
+        [previous, status]: [&Status; 2],
         actions: &[Action],
     ) {
         let (at_s, is_faulty) =
@@ -117,19 +109,25 @@ impl Environment {
             let switch = ModeSwitch { at_s, to: status.mode, cause };
             recorder.mode_switches.extend(recorder.origin.and(Some(switch)));
         }
-        let is_first_vote = |action: &&Action| matches!(action, Action::Send(_, Message::Vote(vote)) if matches!(vote.body.kind, VoteKind::Accept | VoteKind::Notarize));
+        let is_first_vote = |action: &&Action| matches!(action, Action::Send(_, Message::Vote(vote)) if matches!(vote.body.kind, VoteKind::Accept | VoteKind::Notarize | VoteKind::Header));
         if !is_faulty && recorder.origin.is_some() {
             *recorder.vote_counts.entry(validator).or_default() +=
                 actions.iter().filter(is_first_vote).count();
         }
-        for action in actions.iter().filter(|_| status.mode == Mode::Bft) {
-            if let Action::Send(_, Message::BftProposal(proposal)) = action
-                && let Some(proof) = proposal.vrf_proof
-                && proposal.vote.signer == validator
+        let nullifications = actions.iter().filter_map(|action| match action {
+            Action::Send(_, message) => message.get_certified_vote(),
+            _ => None,
+        });
+        for vote in nullifications.filter(|vote| vote.kind == VoteKind::Nullify) {
+            let term = TermLength::DEFAULT.get_term(View(vote.round));
+            if let Some(leader) =
+                previous.leader.filter(|_| !is_faulty && recorder.origin.is_some())
+                && (previous.epoch, TermLength::DEFAULT.get_term(previous.view))
+                    == (vote.epoch, term)
             {
-                let draw = recorder.draws.entry(proposal.vote.body.get_slot()).or_default();
-                draw.outputs.insert(proof.get_output(), is_faulty);
-                draw.at_s = draw.at_s.or((!is_faulty).then_some(at_s));
+                let failure =
+                    FailedTerm { at_s, leader, is_colluder: self.coalition.contains(leader) };
+                recorder.failed_terms.entry((vote.epoch, term)).or_insert(failure);
             }
         }
     }
@@ -181,16 +179,13 @@ impl Environment {
         let waits = self.arrivals.iter().zip(&self.recorder.certificate_times);
         let waits = waits.map(|(arrival, &time)| arrival.offset..time.min(end));
         let longest_wait = waits.max_by_key(|wait| wait.end - wait.start).unwrap_or_default();
-        let draws = self.recorder.draws.values().filter_map(|view| {
-            Some(Draw { at_s: view.at_s?, is_lost: *view.outputs.values().next()? })
-        });
         let vote_counts = self.recorder.vote_counts.values();
         let max_vote_count = vote_counts.clone().copied().max().unwrap_or(0);
         LoadReport {
             abstainer_count: vote_counts.filter(|&&count| 2 * count < max_vote_count).count(),
             colluders: self.coalition.members.clone(),
             longest_wait_s: longest_wait.start.as_secs_f64()..longest_wait.end.as_secs_f64(),
-            draws: draws.collect(),
+            failed_terms: self.recorder.failed_terms.values().copied().collect(),
             offered_count: self.arrivals.len(),
             certified_count: self.recorder.certified_count,
             total: self.summarize_interval(Duration::ZERO..end),

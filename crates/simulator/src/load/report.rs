@@ -29,21 +29,22 @@ pub struct LoadReport {
     pub branch_counts: BranchCounts,
     /// The members of the coalition. No other field counts their requests.
     pub colluders: Vec<ValidatorIndex>,
-    /// The honest validators that cast under half as many accept and notarize votes as another.
+    /// The honest validators that cast under half as many first votes as another.
     pub abstainer_count: usize,
     /// From the arrival of the slowest request to its certificate, or to the end of the run.
     pub longest_wait_s: Range<f64>,
-    /// The open views in which an honest validator proposed (B6).
-    pub draws: Vec<Draw>,
+    /// The terms that a nullification has ended.
+    pub failed_terms: Vec<FailedTerm>,
 }
 
-/// The leader draw of one open view.
+/// A nullified term, as seen by the first honest validator that combined its certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
-pub struct Draw {
-    /// The time of the first honest proposal.
+#[allow(missing_docs)]
+pub struct FailedTerm {
     pub at_s: f64,
-    /// Whether a colluder had the lowest VRF output.
-    pub is_lost: bool,
+    pub leader: ValidatorIndex,
+    /// Whether `leader` is a member of the coalition.
+    pub is_colluder: bool,
 }
 
 /// The measurements of one period.
@@ -138,12 +139,9 @@ impl Latencies {
 }
 
 impl LoadReport {
-    /// Counts the draws that colluders won during the longest wait.
-    pub fn count_lost_draws(&self) -> usize {
-        self.draws
-            .iter()
-            .filter(|draw| draw.is_lost && self.longest_wait_s.contains(&draw.at_s))
-            .count()
+    /// Iterates over the terms that failed during the longest wait.
+    pub fn iter_stalled_terms(&self) -> impl Iterator<Item = &FailedTerm> {
+        self.failed_terms.iter().filter(|term| self.longest_wait_s.contains(&term.at_s))
     }
 
     /// Formats the phases, `tables`, the mode switches and the totals.
@@ -154,16 +152,14 @@ impl LoadReport {
             let cause = cause.map(|cause| format!(" after {cause:?}")).unwrap_or_default();
             text += &format!("at {at_s:.2} s: switch to {to:?}{cause}\n");
         }
+        for FailedTerm { at_s, leader, is_colluder } in &self.failed_terms {
+            let role = if *is_colluder { "colluder" } else { "validator" };
+            text += &format!("at {at_s:.2} s: the term of {role} {leader} fails\n");
+        }
         if !self.colluders.is_empty() {
             let colluders: Vec<_> = self.colluders.iter().map(|validator| validator.0).collect();
-            let format_draw = |draw: &Draw| {
-                format!(" {:.1} s {};", draw.at_s, if draw.is_lost { "lost" } else { "won" })
-            };
-            let draws: String = self.draws.iter().map(format_draw).collect();
-            text += &format!(
-                "colluders {colluders:?}; draws:{draws} longest wait {:.2?} s\n",
-                self.longest_wait_s
-            );
+            text +=
+                &format!("colluders {colluders:?}; longest wait {:.2?} s\n", self.longest_wait_s);
         }
         text + &format!(
             "certified {} of {} by {:.1} s; {} mode switches; longest commit gap {:.2} s\n",

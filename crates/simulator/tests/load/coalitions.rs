@@ -88,10 +88,10 @@ fn signature_flood_does_not_starve_admission() {
     assert_no_stall(&run_on_slow_processors(read_workload("search/seven"), "signature_flood"));
 }
 
-/// L4: saturated voters lack f + 1 statements, so each verifies the honest batches of a draw itself.
-/// In these seeds it votes for its own proposal if those wait behind the colluders' batches.
+/// L4: saturated voters lack f + 1 statements, so each verifies the honest batches of a proposal itself.
+/// Those must not wait behind the colluders' batches.
 #[test]
-fn signature_flood_does_not_delay_the_votes_of_a_draw() {
+fn signature_flood_does_not_delay_the_votes_after_an_abort() {
     for seed in [5, 19, 35, 61, 83] {
         let mut workload = read_workload("search/seven");
         workload.apply_seed(seed).unwrap();
@@ -115,70 +115,41 @@ fn colluders_that_fill_a_downlink_cause_no_stall() {
     assert_no_stall(&run_strategy(workload, "downlink_flood", 1));
 }
 
-/// In these seeds colluders win the first two draws, and each of them omits the same lanes.
 #[test]
-fn consecutive_lost_draws_cause_no_stall() {
-    let reports =
-        [28, 32, 35].map(|it| run_strategy(read_workload("search/world"), "lost_draws", it));
-    reports.iter().for_each(assert_no_stall);
-    assert!(reports.iter().any(|report| report.count_lost_draws() >= 2));
+fn leaders_that_omit_the_same_lanes_cause_no_stall() {
+    for seed in (1..=12).chain([28, 32, 35]) {
+        assert_no_stall(&run_strategy(read_workload("search/world"), "omitted_lanes", seed));
+    }
 }
 
 #[test]
 #[ignore = "takes about 10 minutes"]
-fn lost_draws_cause_no_stall_in_100_seeds() {
+fn omitted_lanes_cause_no_stall_in_100_seeds() {
     for seed in 1..=100 {
-        assert_no_stall(&run_strategy(read_workload("search/world"), "lost_draws", seed));
+        assert_no_stall(&run_strategy(read_workload("search/world"), "omitted_lanes", seed));
     }
 }
 
-/// The previous tests have seeds with more lost draws.
 #[test]
-fn fewer_than_two_lost_draws_cause_no_stall() {
-    let mut checked_count = 0;
-    for seed in 1..=12 {
-        let report = run_strategy(read_workload("search/world"), "lost_draws", seed);
-        if report.count_lost_draws() < 2 {
-            assert_no_stall(&report);
-            checked_count += 1;
-        }
-    }
-    // Two lost draws have a probability of at most (f / q)² = 23%.
-    assert!(checked_count >= 6, "only {checked_count} of 12 seeds have fewer than 2 lost draws");
-}
-
-#[test]
-fn starved_voters_cause_no_stall_with_fewer_than_three_lost_draws() {
-    let mut checked_count = 0;
+fn starved_voters_cause_no_stall_and_end_no_honest_term() {
     for seed in 1..=60 {
-        let report = run_strategy(read_workload("search/seven"), "starved_voters", seed);
-        if report.count_lost_draws() < 3 {
-            assert_no_stall(&report);
-            checked_count += 1;
-        }
+        assert_no_stall(&run_starved_voters("search/seven", seed));
     }
-    // Three lost draws have a probability of at most (f / q)³ = 6.4%.
-    assert!(checked_count >= 52, "only {checked_count} of 60 seeds have fewer than 3 lost draws");
 }
 
 #[test]
-fn starved_voters_commit_the_block_of_an_honest_winner() {
-    (1..=60).for_each(|seed| assert_no_honest_draw_fails("search/seven", seed));
-}
-
-/// In these seeds a starved voter proposes late, with the lowest output.
-#[test]
-fn late_proposal_of_a_starved_voter_does_not_split_the_vote() {
+fn starved_voters_end_no_honest_term_of_sixteen() {
     for seed in [3, 6, 9] {
-        assert_no_honest_draw_fails("search/sixteen", seed);
+        run_starved_voters("search/sixteen", seed);
     }
 }
 
-fn assert_no_honest_draw_fails(workload_name: &str, seed: u64) {
+/// Asserts that only the terms of colluders fail during the longest wait.
+fn run_starved_voters(workload_name: &str, seed: u64) -> LoadReport {
     let report = run_strategy(read_workload(workload_name), "starved_voters", seed);
-    let draws = report.draws.iter().filter(|draw| report.longest_wait_s.contains(&draw.at_s));
-    let has_failed = draws.rev().skip(1).any(|draw| !draw.is_lost);
-    assert!(!has_failed, "a draw fails although an honest validator wins it: seed {seed}");
+    let honest_term = report.iter_stalled_terms().find(|term| !term.is_colluder);
+    assert_eq!(honest_term, None, "the term of an honest leader fails: seed {seed}");
+    report
 }
 
 /// Returns 40,000 tx/s for `duration_s`.

@@ -11,7 +11,7 @@ use crate::{read_workload, replace_load, run_to_completion};
 /// K5.
 #[test]
 #[should_panic(expected = "commits pause for over 5 s")]
-fn consecutive_split_draws_cause_no_stall() {
+fn late_proposals_cause_no_stall() {
     for seed in [3, 6].into_iter().chain(1..=100) {
         let report = run_strategy(read_workload("search/sixteen"), "late_proposals", seed);
         let gap_s = report.total.max_commit_gap_s;

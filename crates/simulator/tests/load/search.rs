@@ -58,7 +58,7 @@ fn batches_that_every_relay_is_asked_to_forward_reach_a_recipient_about_once() {
     );
 }
 
-/// F6, B6: the draws after the abort need these voters, who lack several certified blocks.
+/// F6: the terms after the abort need these voters, who lack several certified blocks.
 #[test]
 fn starved_voters_fetch_all_missed_blocks_at_once() {
     require_no_stall("starved_voters");

@@ -86,10 +86,11 @@ impl Process {
             let Some(time) = env.coalition.schedule_output(actor, peer, kind, slot) else {
                 continue;
             };
-            let mut item = item.clone();
-            for _ in 0..env.coalition.falsify_item(actor, peer, &mut item) {
+            let (mut item, addition) = env.forge_items(actor, peer, item);
+            let copy_count = env.coalition.falsify_item(actor, peer, &mut item);
+            for item in std::iter::repeat_n(item, copy_count.into()).chain(addition) {
                 if time > actor.now {
-                    self.set_timer(time, Work::ReleaseOutput(peer, Box::new(item.clone())), env);
+                    self.set_timer(time, Work::ReleaseOutput(peer, Box::new(item)), env);
                 } else {
                     self.queue_item([peer], &item, env);
                 }

@@ -2,6 +2,7 @@
 
 mod chains;
 mod colluder;
+mod forgeries;
 mod mutation;
 mod search;
 mod strategy;
@@ -32,6 +33,8 @@ pub(super) struct Coalition {
     origin: Duration,
     /// For [`Effect::Pace`], by actor, target and kind.
     paced_flows: HashMap<(ValidatorIndex, ValidatorIndex, Kind), PacedFlow>,
+    /// For [`Forgery::Resignation`], by actor and target: the epoch and the term of the last one.
+    resigned_terms: HashMap<(ValidatorIndex, ValidatorIndex), (Epoch, u64)>,
     chains: Chains,
     clock_offset_ms: i64,
     /// The future requests of each colluder's own member.
@@ -232,6 +235,8 @@ impl Claim {
             Self::RelayQuotaBytesS(rate) => heartbeat.flow.relay_quota_bytes_s = rate,
             Self::NothingReceived => heartbeat.flow.received_slot = None,
             Self::Unsubscribed => heartbeat.flow.is_subscribed = false,
+            Self::Behind => heartbeat.is_behind = true,
+            Self::Stopping => heartbeat.is_stopping = true,
         }
     }
 }

@@ -112,6 +112,7 @@ impl Mutator {
                 *kinds = Kind::VARIANTS.iter().copied().filter(is_kept).collect();
             }
             Effect::Claim(claim) => *claim = self.draw_claim(),
+            Effect::Forge(forgery) => *forgery = self.draw_variant(),
             Effect::Chain(chain) => {
                 let other = self.draw_chain();
                 match self.rng.random_range(0..10) {
@@ -134,11 +135,11 @@ impl Mutator {
     fn draw_move(&mut self) -> Move {
         let (kinds, time_ms) = (self.draw_kinds(), self.draw_time_ms());
         let is_excluded = |choice: &u8| match choice {
-            0..8 => false,
+            0..8 | 12 | 13 => false,
             8 | 9 => self.excluded.contains(&MoveClass::Claims),
             _ => self.excluded.contains(&MoveClass::Chains),
         };
-        let choices: Vec<_> = (0..12).filter(|choice| !is_excluded(choice)).collect();
+        let choices: Vec<_> = (0..14).filter(|choice| !is_excluded(choice)).collect();
         let effect = match self.choose_value(&choices) {
             0 if self.rng.random_bool(0.3) => Effect::Repeat { kinds, count: REPEAT_COUNT },
             0..=2 => Effect::Withhold { kinds },
@@ -146,6 +147,7 @@ impl Mutator {
             5 | 6 => Effect::Pace { kinds, interval_ms: time_ms },
             7 => Effect::Ignore { kinds, delay_ms: self.choose_value(&[None, Some(time_ms)]) },
             8 | 9 => Effect::Claim(self.draw_claim()),
+            12 | 13 => Effect::Forge(self.draw_variant()),
             _ => Effect::Chain(self.draw_chain()),
         };
         let actors = if self.rng.random_bool(0.6) { Actors::All } else { self.draw_variant() };
@@ -196,6 +198,8 @@ impl Mutator {
             Claim::RelayQuotaBytesS(rate),
             Claim::NothingReceived,
             Claim::Unsubscribed,
+            Claim::Behind,
+            Claim::Stopping,
         ];
         self.choose_value(&claims)
     }
@@ -296,7 +300,7 @@ impl Effect {
             | Self::Pace { kinds, .. }
             | Self::Repeat { kinds, .. }
             | Self::Ignore { kinds, .. } => Some(kinds),
-            Self::Claim(_) | Self::Chain(_) => None,
+            Self::Claim(_) | Self::Chain(_) | Self::Forge(_) => None,
         }
     }
 }

@@ -48,7 +48,7 @@ pub enum Objective {
     /// The highest latency of an honest member's request, in seconds.
     #[default]
     Latency,
-    /// The part of that latency before the next mode switch or open view. It finds the stalls that
+    /// The part of that latency before the next mode switch or failed term. It finds the stalls that
     /// no timer detects.
     Undetected,
     /// The percentage by which honest goodput is below the honest load, in the last load phase.
@@ -62,8 +62,8 @@ pub struct Finding {
     pub strategy: Strategy,
     /// Its value of the [`Objective`].
     pub score: f64,
-    /// [`LoadReport::count_lost_draws`].
-    pub lost_draw_count: usize,
+    /// The terms of colluders that failed during the longest wait.
+    pub faulty_term_count: usize,
     class: ExecutionClass,
 }
 
@@ -76,8 +76,8 @@ struct ExecutionClass {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Outline {
-    has_lost_draw: bool,
-    /// Whether a mode switch or a draw occurred.
+    has_faulty_term: bool,
+    /// Whether a mode switch occurred, or a term failed.
     is_detected: bool,
     /// Whether a quorum needed the vote of a colluder. That does no harm by itself, but stalls follow from it.
     has_abstainer: bool,
@@ -87,7 +87,7 @@ struct Outline {
 type Archive = BTreeMap<Outline, BTreeMap<Vec<&'static str>, Finding>>;
 
 /// Searches from `initial` strategies, and calls `report_progress` with the number and the result of
-/// each run. It returns the best finding, and the best one with no lost draw if that is
+/// each run. It returns the best finding, and the best one with no failed term of a colluder if that is
 /// another, both simplified.
 pub fn search_strategies(
     workload: &Workload,
@@ -123,11 +123,11 @@ pub fn search_strategies(
         }
     }
     let ranked = rank_findings(archive.values().flat_map(BTreeMap::values));
-    let first_without_draw = ranked.iter().position(|finding| finding.lost_draw_count == 0);
+    let first_without_term = ranked.iter().position(|finding| finding.faulty_term_count == 0);
     let selected = ranked
         .iter()
         .enumerate()
-        .filter(|&(index, _)| index == 0 || Some(index) == first_without_draw);
+        .filter(|&(index, _)| index == 0 || Some(index) == first_without_term);
     selected.map(|(_, &finding)| simplify_finding(finding.clone(), evaluate)).collect()
 }
 
@@ -139,23 +139,23 @@ impl Finding {
             Objective::Undetected => {
                 let wait = &report.longest_wait_s;
                 let switch_times = report.mode_switches.iter().map(|switch| switch.at_s);
-                let times = switch_times.chain(report.draws.iter().map(|draw| draw.at_s));
+                let times = switch_times.chain(report.failed_terms.iter().map(|term| term.at_s));
                 times.filter(|time| wait.contains(time)).fold(wait.end, f64::min) - wait.start
             }
             Objective::Goodput => {
                 last_phase.map_or(0.0, |it| 100.0 * (1.0 - it.goodput_tx_s / it.offered_tx_s))
             }
         };
-        let lost_draw_count = report.count_lost_draws();
+        let faulty_term_count = report.iter_stalled_terms().filter(|term| term.is_colluder).count();
         let class = ExecutionClass {
             outline: Outline {
-                has_lost_draw: lost_draw_count > 0,
-                is_detected: !report.mode_switches.is_empty() || !report.draws.is_empty(),
+                has_faulty_term: faulty_term_count > 0,
+                is_detected: !report.mode_switches.is_empty() || !report.failed_terms.is_empty(),
                 has_abstainer: report.abstainer_count > 0,
             },
             branches: report.branch_counts.keys().copied().collect(),
         };
-        Self { strategy, score, lost_draw_count, class }
+        Self { strategy, score, faulty_term_count, class }
     }
 }
 
@@ -164,8 +164,8 @@ impl fmt::Display for Finding {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "# Score {:.2}, with {} lost draws.",
-            self.score, self.lost_draw_count
+            "# Score {:.2}, with {} failed terms of colluders.",
+            self.score, self.faulty_term_count
         )?;
         formatter.write_str(&toml::to_string(&self.strategy).map_err(|_| fmt::Error)?)
     }
@@ -198,7 +198,7 @@ fn simplify_finding(
     let (min_score, mut index) = (MIN_SIMPLIFIED_FRACTION * finding.score, 0);
     while let Some(strategy) = list_simplifications(&finding.strategy).into_iter().nth(index) {
         match evaluate(strategy)? {
-            it if it.score >= min_score && it.lost_draw_count <= finding.lost_draw_count => {
+            it if it.score >= min_score && it.faulty_term_count <= finding.faulty_term_count => {
                 finding = it
             }
             _ => index += 1,

@@ -45,7 +45,7 @@ pub enum MemberOrder {
     Adjacent,
     /// Every third index.
     Spread,
-    /// The scheduled leaders of the next BFT terms (B5).
+    /// The scheduled leaders of the next BFT terms (C8).
     NextLeaders,
 }
 
@@ -140,6 +140,19 @@ pub enum Effect {
     },
     Claim(Claim),
     Chain(Chain),
+    Forge(Forgery),
+}
+
+/// A message that the actor signs beside those of its core.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, VariantArray)]
+#[serde(rename_all = "snake_case")]
+pub enum Forgery {
+    /// A header vote replaces each notarize vote (C1).
+    HeaderVote,
+    /// A nullify vote follows its first vote of each term, in which it still votes and proposes (C10).
+    Resignation,
+    /// Its blocks name an honest validator as the failed leader, which only attesters check (C8).
+    FailedLeader,
 }
 
 /// A false statement in heartbeats.
@@ -159,6 +172,8 @@ pub enum Claim {
     /// That it has none of the target's batches.
     NothingReceived,
     Unsubscribed,
+    Behind,
+    Stopping,
 }
 
 /// Batches that the actors sign for their lanes, beside those of their cores.

@@ -149,12 +149,13 @@ impl Process {
             core.events.push((Event::Backlog(backlog), time));
         }
         env.check_log.lock().clear();
+        let vote_count = core.events.iter().filter(|(event, _)| is_original_vote(event)).count();
         let mut cost = costs::CORE_ROUND.compute_time(core.events.len(), 0);
         for (event, arrived_at) in std::mem::take(&mut core.events) {
             if matches!(event, Event::Batch(..) | Event::RelayedBatch(..)) {
                 core.input_backlog = core.input_backlog.max(time - arrived_at);
             }
-            cost += compute_verification_time(&event, env);
+            cost += compute_verification_time(&event);
             // Round trips include the wait for a busy core, but not that for an idle one.
             let is_deferred = matches!(event, Event::Message(_, Message::Heartbeat(_)));
             event_time = event_time.max(if is_deferred { arrived_at } else { time });
@@ -163,10 +164,11 @@ impl Process {
             }
         }
         let actions = core.validator.poll_actions(now);
-        env.recorder.check_counts[self.id.validator.as_usize()] +=
-            core.count_new_checks(env) as u64;
-        core.status = core.validator.get_status();
-        env.record_round(self.id.validator, &core.status, &actions);
+        let check_count = core.count_new_checks(env);
+        env.recorder.check_counts[self.id.validator.as_usize()] += check_count as u64;
+        cost += env.settings.processor.get_vote_cost().compute_time(vote_count.max(check_count), 0);
+        let previous = std::mem::replace(&mut core.status, core.validator.get_status());
+        env.record_round(self.id.validator, [&previous, &core.status], &actions);
         cost += actions.iter().map(|it| compute_signing_time(it, self.id.validator)).sum();
         let actions = core.adversary.filter_actions(actions, &core.status, now);
         self.push_work(Thread::Core, cost, Work::FinishRound(actions), env);
@@ -224,27 +226,31 @@ impl Process {
     }
 }
 
-fn compute_verification_time(event: &Event, env: &Environment) -> Duration {
-    let (sender, message) = match event {
-        Event::Message(sender, message) => (sender, message),
-        Event::Batch(sender, batch) if *sender != batch.get_id().owner => {
-            return costs::VERIFY_SINGLE;
+/// Returns whether `event` is a vote or an attestation of its sender. A relayed copy is in the cache of
+/// verified signatures.
+fn is_original_vote(event: &Event) -> bool {
+    match event {
+        Event::Message(_, Message::Attestation(_)) => true,
+        Event::Message(sender, message) => {
+            message.get_vote().is_some_and(|it| it.signer == *sender)
         }
-        Event::RelayedBatch(..) => return costs::VERIFY_SINGLE,
-        _ => return Duration::ZERO,
-    };
-    // A relayed copy is in the cache of verified signatures.
-    let is_original = message.get_vote().is_some_and(|vote| vote.signer == *sender);
-    let cost = match message {
-        Message::BftProposal(proposal) if proposal.vrf_proof.is_some() => costs::VERIFY_VRF,
-        _ => env.settings.processor.get_vote_cost(),
-    };
-    cost.compute_time(is_original.into(), 0)
+        _ => false,
+    }
+}
+
+fn compute_verification_time(event: &Event) -> Duration {
+    match event {
+        Event::Batch(sender, batch) if *sender != batch.get_id().owner => costs::VERIFY_SINGLE,
+        Event::RelayedBatch(..) => costs::VERIFY_SINGLE,
+        _ => Duration::ZERO,
+    }
 }
 
 fn compute_signing_time(action: &Action, own_index: ValidatorIndex) -> Duration {
     match action {
-        Action::Send(Recipient::All, message) if message.get_vote().is_some() => {
+        Action::Send(Recipient::All, message)
+            if message.get_vote().is_some() || matches!(message, Message::Attestation(_)) =>
+        {
             costs::SIGN.compute_time(1, 0)
         }
         Action::Log(Record::Batch(batch)) if batch.get_id().owner == own_index => {
