@@ -80,7 +80,10 @@ impl Bft {
         };
         // G4: nothing is ordered between a handover and a due seal, so pacing would only add to that pause.
         let is_paced = !parent.registry.is_set_change_due() || !is_handover;
-        self.propose_at = env.get_time() + env.timing.block_interval * u32::from(is_paced);
+        // A pipeline that is shorter than a round trip would send its blocks in bursts.
+        let interval =
+            env.timing.block_interval.max(env.timing.quorum_round_trip / MAX_PIPELINE_DEPTH as u32);
+        self.propose_at = env.get_time() + interval * u32::from(is_paced);
         self.term.window.record_block(view, lanes.count_bytes(env, &parent, &inputs.tips));
         let id = chain.tree.start_own_build(env, lanes, &parent, (self.epoch, timestamp), inputs);
         self.build = id.map(|id| OwnBuild { id, parent_view, view });
@@ -110,7 +113,8 @@ impl Bft {
             if self.is_chain_closed(context, &parent) {
                 return Ok((parent, inputs));
             }
-            inputs.failed_leader = self.get_failed_leader((parent_view, view), &parent);
+            inputs.failed_leader = (self.term.failures.first_leader)
+                .filter(|&leader| self.can_mark_leader((parent_view, view), &parent, leader));
             // A seal is alone in its block, so after a failure, batches that have waited long go first.
             let Context { env, lanes, switch_policy, .. } = &*context;
             let is_batch_late = parent_view.next() < view

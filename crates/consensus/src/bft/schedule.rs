@@ -1,15 +1,17 @@
 //! C8: the leader of each term.
 //!
-//! The terms rotate through a few slots. Each slot has its own list of candidates, and its leader is the
-//! first one that the ledger does not mark. Colluders therefore cannot wait for a position in the rotation
-//! at which they lead many terms in a row, and a mark that only some voters have built affects one slot.
+//! - The previous term completed: a validator near a quorum leads. Three *slots* take turns, and the leader
+//!   of each is the first of its candidates that the ledger does not mark.
+//! - It failed: three *recovery leaders* take turns. They are fixed for the epoch and drawn from all
+//!   validators, so colluders can neither choose them nor wait for a position at which they lead in a row.
+//! - Those have failed too: the terms rotate through all validators, which reaches an honest one.
 
 use kiravale_types::{ChainState, Committee, Digest, Epoch, Mode, ValidatorIndex, View};
 
 use super::TermLength;
 use crate::Status;
 
-/// The number of leaders that take turns. That many terms that each last a deadline fit into 5 s.
+/// The number of slots and of recovery leaders. That many terms that each last a deadline fit into 5 s.
 const SLOT_COUNT: usize = 3;
 
 /// Returns the permutation from which `epoch` takes its leaders. `seed` is that of the last seal.
@@ -29,8 +31,17 @@ pub fn get_leader_order(committee: &Committee, epoch: Epoch, seed: Digest) -> Ve
     order
 }
 
-/// Returns all validators in the order in which they lead the terms of `epoch` from that of `view`, if
-/// each is replaced after one term. The distant ones and the sequencer come last.
+/// Returns a permutation whose first validators are the recovery leaders.
+fn get_recovery_order(committee: &Committee, epoch: Epoch, seed: Digest) -> Vec<ValidatorIndex> {
+    let mut order: Vec<_> = committee.iter_validators().collect();
+    order.sort_by_cached_key(|validator| {
+        Digest::hash_value("kiravale/recovery-order/v1", &(seed, epoch, validator))
+    });
+    order
+}
+
+/// Returns all validators in the order of their chance to lead from `view` of `epoch`: its slot's leader, the
+/// one that follows its failure, and the other candidates of the slots in turn. The sequencer comes last.
 pub fn predict_leaders(
     committee: &Committee,
     status: &Status,
@@ -39,16 +50,29 @@ pub fn predict_leaders(
     let (distant, near): (Vec<_>, Vec<_>) = get_leader_order(committee, epoch, status.seed)
         .into_iter()
         .partition(|leader| status.peers.get(leader.as_usize()).is_some_and(|it| it.is_distant));
-    let first_slot = get_slot(TermLength::DEFAULT.get_term(view), near.len());
     let (order, mut leaders) = ([near.clone(), distant].concat(), Vec::new());
-    for slot in (first_slot..).take(order.len()).map(|slot| slot % near.len().clamp(1, SLOT_COUNT))
-    {
-        let candidates = iter_candidates(&near, &order, slot).filter(|it| !leaders.contains(it));
-        let is_sequencer =
-            |&sequencer: &ValidatorIndex| status.mode == Mode::Optimistic { sequencer };
-        leaders.extend(candidates.min_by_key(is_sequencer));
+    let first_term = TermLength::DEFAULT.get_term(view);
+    let is_sequencer = |&sequencer: &ValidatorIndex| status.mode == Mode::Optimistic { sequencer };
+    for term in (first_term..).take(order.len()) {
+        let candidates = iter_candidates(&near, &order, get_slot(term, near.len()));
+        leaders.extend(candidates.filter(|it| !leaders.contains(it)).min_by_key(is_sequencer));
+    }
+    let recovery_order = get_recovery_order(committee, epoch, status.seed);
+    let successor = select_recovery_leader(&recovery_order, first_term + 1, Some(leaders[0]));
+    if let Some(index) = leaders.iter().position(|it| *it == successor && !is_sequencer(it)) {
+        leaders[1..=index].rotate_right(1);
     }
     leaders
+}
+
+/// The next validator of `recovery_order` stands in for `failed_leader`.
+fn select_recovery_leader(
+    recovery_order: &[ValidatorIndex],
+    term: u64,
+    failed_leader: Option<ValidatorIndex>,
+) -> ValidatorIndex {
+    let leader = recovery_order[get_slot(term, SLOT_COUNT)];
+    if Some(leader) == failed_leader { recovery_order[SLOT_COUNT] } else { leader }
 }
 
 /// Iterates over the candidates of `slot`, the preferred one first. `near` is a subsequence of `order`.
@@ -66,12 +90,32 @@ fn get_slot(term: u64, near_count: usize) -> usize {
     (term.saturating_sub(1) % near_count.clamp(1, SLOT_COUNT) as u64) as usize
 }
 
+/// The terms that have failed since the last one whose last view is known to be notarized.
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Failures {
+    count: u64,
+    /// The slot leader of the first, if this validator has seen it fail.
+    pub first_leader: Option<ValidatorIndex>,
+}
+
+impl Failures {
+    /// Returns these failures and that of the next term. `leader` has led it, if that is known.
+    pub fn add_failure(self, leader: Option<ValidatorIndex>) -> Self {
+        let first_leader = if self.count == 0 { leader } else { self.first_leader };
+        Self { count: self.count + 1, first_leader }
+    }
+
+    /// Returns whether they include the terms of all recovery leaders.
+    pub fn has_recovery_failed(self) -> bool {
+        self.count > SLOT_COUNT as u64
+    }
+}
+
 pub(super) struct LeaderSchedule {
     order: Vec<ValidatorIndex>,
     /// The same without the distant validators.
     near: Vec<ValidatorIndex>,
-    /// An independent permutation, for the terms after the failure of all slots.
-    fallback_order: Vec<ValidatorIndex>,
+    recovery_order: Vec<ValidatorIndex>,
     terms: TermLength,
 }
 
@@ -81,24 +125,28 @@ impl LeaderSchedule {
         let order = get_leader_order(committee, epoch, state.seed);
         let is_near =
             |validator: &ValidatorIndex| !state.validators[validator.as_usize()].is_distant;
-        let mut fallback_order = order.clone();
-        fallback_order.sort_by_cached_key(|validator| {
-            Digest::hash_value("kiravale/fallback-order/v1", &(state.seed, epoch, validator))
-        });
-        Self { near: order.iter().copied().filter(is_near).collect(), order, fallback_order, terms }
+        let recovery_order = get_recovery_order(committee, epoch, state.seed);
+        Self { near: order.iter().copied().filter(is_near).collect(), order, recovery_order, terms }
     }
 
-    /// Returns the leader of `view`, if `block_view` is the last view that has added a block.
-    ///
-    /// Once every slot has failed, the terms rotate through all validators. That order depends on no
-    /// state, so it reaches an honest leader whatever the voters have built.
-    pub fn get_leader(&self, state: &ChainState, block_view: View, view: View) -> ValidatorIndex {
-        let (term, first_failed_term) =
-            (self.terms.get_term(view), self.terms.get_term(block_view.next()));
-        if term < first_failed_term + self.near.len().min(SLOT_COUNT) as u64 {
-            return self.get_slot_leader(state, view);
+    /// Returns the leader of `view` after `failures`. It then depends on no state, so the voters agree
+    /// whatever they have built.
+    pub fn get_leader(&self, state: &ChainState, failures: Failures, view: View) -> ValidatorIndex {
+        let term = self.terms.get_term(view);
+        match failures.count {
+            0 => self.get_slot_leader(state, view),
+            _ if failures.has_recovery_failed() => {
+                self.recovery_order[(term % self.order.len() as u64) as usize]
+            }
+            _ => select_recovery_leader(&self.recovery_order, term, failures.first_leader),
         }
-        self.fallback_order[(term % self.order.len() as u64) as usize]
+    }
+
+    /// Returns whether `validator` leads one of the slots.
+    pub fn is_slot_leader(&self, state: &ChainState, validator: ValidatorIndex) -> bool {
+        let first_views =
+            std::iter::successors(Some(View(1)), |&it| Some(self.terms.get_last_view(it).next()));
+        first_views.take(SLOT_COUNT).any(|view| self.get_slot_leader(state, view) == validator)
     }
 
     /// Returns the leader of the slot of `view`. If every validator is marked, that is the one whose
@@ -148,10 +196,29 @@ mod tests {
     fn every_validator_leads_while_terms_fail() {
         for size in [4, 7, 31] {
             for (schedule, state) in iter_schedules(size) {
-                let views = (10..10 + (SLOT_COUNT + size) as u64).map(View);
-                let leaders = views.map(|view| schedule.get_leader(&state, View(9), view));
+                let leaders = (0..=(SLOT_COUNT + size) as u64).map(|count| {
+                    schedule.get_leader(
+                        &state,
+                        Failures { count, first_leader: None },
+                        View(9 + count),
+                    )
+                });
                 assert_eq!(ValidatorSet::from_iter(leaders).len(), size);
             }
+        }
+    }
+
+    #[test]
+    fn every_failure_is_followed_by_the_same_leaders() {
+        for (schedule, state) in iter_schedules(31) {
+            let list_leaders = |failed_view: u64| {
+                let views = (1..=SLOT_COUNT as u64).map(|count| (count, View(failed_view + count)));
+                ValidatorSet::from_iter(views.map(|(count, view)| {
+                    schedule.get_leader(&state, Failures { count, first_leader: None }, view)
+                }))
+            };
+            assert_eq!(list_leaders(1).len(), SLOT_COUNT);
+            assert!((2..100).all(|failed_view| list_leaders(failed_view) == list_leaders(1)));
         }
     }
 

@@ -86,10 +86,9 @@ impl Bft {
         let Some(block) = block else {
             return Ok((justified, parent));
         };
-        let failed_leader = self.get_failed_leader(views, &parent);
-        require_condition(
-            block.inputs.failed_leader == failed_leader.filter(|_| init_history.is_none()),
-        )?;
+        require_condition(block.inputs.failed_leader.is_none_or(|leader| {
+            init_history.is_none() && self.can_mark_leader(views, &parent, leader)
+        }))?;
         if let Ok(seal) = proposal.decode_system_entry(EntryKind::Seal) {
             require_condition(is_seal_acceptable(context, &parent, block.header.timestamp, &seal))?;
         }

@@ -226,7 +226,8 @@ fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
         script.set_link_faults(&nodes, &nodes, LinkFaults { added_delay, ..LinkFaults::default() });
         script.hold_packets(|packet| has_kind(packet, Notarize) || has_kind(packet, Nullify));
         script.submit_new_request(0);
-        for term in 1..=4 {
+        // Those of the first leader and of two recovery leaders do not count.
+        for term in 1..=7 {
             let is_given_up = |script: &Script| {
                 nodes.iter().all(|&node| {
                     let vote = script.find_last_vote(node, Nullify);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiravale_consensus::{LogIdentity, Message, ReconstructionError, Record, StateRecord};
-use kiravale_simulator::{Disk, NodeId, Settings};
+use kiravale_simulator::{Disk, NodeId, Settings, Verdict};
 use kiravale_types::governance::GovernanceAction;
 use kiravale_types::{ValidatorIndex, VoteKind};
 
@@ -199,20 +199,25 @@ fn stop_after_seal_proposal(
     delay_ms: u64,
     drops_notarize_votes: bool,
 ) -> Outcome {
-    let is_sealing = Rc::new(Cell::new(false));
-    let has_proposal = is_sealing.clone();
-    script.drop_packets(move |packet| {
+    let (is_sealing, is_released) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(false)));
+    let (has_proposal, release) = (is_sealing.clone(), is_released.clone());
+    script.filter_packets(move |packet| {
         if let Some(Message::BftProposal(proposal)) = packet.get_message()
             && proposal.block.as_ref().is_some_and(|it| it.inputs.system_entry.is_some())
         {
             is_sealing.set(true);
-            return false;
+            // The leader pipelines the seal, which could be notarized before the action has committed.
+            return if is_released.get() { Verdict::Deliver } else { Verdict::Hold };
         }
-        drops_notarize_votes && is_sealing.get() && has_kind(packet, VoteKind::Notarize)
+        let is_dropped =
+            drops_notarize_votes && is_sealing.get() && has_kind(packet, VoteKind::Notarize);
+        if is_dropped { Verdict::Drop } else { Verdict::Deliver }
     });
     let action = script.prepare_rotation(LEAVING);
     pass_action(script, action, &[2])?;
     script.wait_until("a seal is proposed", |_| has_proposal.get())?;
+    release.set(true);
+    script.release_packets(|_| true);
     script.run_for_ms(delay_ms)?;
     script.list_nodes().into_iter().for_each(|node| script.cut_power(node));
     script.run_for(Duration::from_secs(1))

@@ -123,6 +123,12 @@ impl Script {
         order.into_iter().map(ValidatorIndex::as_usize).collect()
     }
 
+    /// Returns the leader of the second term of epoch 0, if the first one fails.
+    pub fn predict_recovery_leader(&self) -> NodeId {
+        let (status, committee) = (self.read_status(0), &self.get_consortium().committee);
+        predict_leaders(committee, &status, (Epoch(0), View(1)))[1].as_usize()
+    }
+
     /// Returns the leader of the first term after an abort of the current optimistic epoch.
     pub fn predict_handover_leader(&self) -> NodeId {
         let (status, committee) = (self.read_status(0), &self.get_consortium().committee);

@@ -132,6 +132,11 @@ impl OwnLane {
         }
     }
 
+    /// H3: lets the queued requests leave at once, so that the handover orders them.
+    pub fn skip_pacing(&mut self) {
+        self.last_batch_at = None;
+    }
+
     /// R3: an empty batch yields a block with a current timestamp.
     pub fn request_empty_batch(&mut self) {
         self.is_empty_batch_requested = true;
@@ -247,6 +252,7 @@ impl OwnLane {
         }
         self.queued_bytes = self.queue.iter().map(|request| request.as_bytes().len()).sum();
         (self.last_batch, self.sent_bytes, self.send_window) = (None, 0, SendWindow::new(env));
+        self.skip_pacing();
         self.incarnation.iter_mut().for_each(|incarnation| incarnation.rejoin_position = None);
     }
 }
