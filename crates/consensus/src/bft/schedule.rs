@@ -12,7 +12,7 @@ use super::TermLength;
 use crate::Status;
 
 /// The number of slots and of recovery leaders. That many terms that each last a deadline fit into 5 s.
-const SLOT_COUNT: usize = 3;
+pub(super) const SLOT_COUNT: usize = 3;
 
 /// Returns the permutation from which `epoch` takes its leaders. `seed` is that of the last seal.
 ///
@@ -106,7 +106,7 @@ impl Failures {
     }
 
     /// Returns whether they include the terms of all recovery leaders.
-    pub fn has_recovery_failed(self) -> bool {
+    fn has_recovery_failed(self) -> bool {
         self.count > SLOT_COUNT as u64
     }
 }
