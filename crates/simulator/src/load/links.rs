@@ -60,14 +60,19 @@ pub(super) enum Content {
     DownloadRequest(u64, Query),
     DownloadResponse(u64, Response),
     /// Asks for the frames that a full socket has dropped.
-    ResendRequest {
-        frame_count: usize,
-        byte_count: usize,
-    },
-    /// That many frames, over TCP.
-    Resent(usize),
+    ResendRequest(Resend),
+    /// Those frames, over TCP.
+    Resent(Resend),
     FromClient(Rc<Stream>, Upload),
     ToClient(Rc<Stream>, ServerMessage),
+}
+
+/// Frames of one channel.
+#[derive(Clone, Copy)]
+pub(super) struct Resend {
+    pub(super) is_control: bool,
+    pub(super) frame_count: usize,
+    pub(super) byte_count: usize,
 }
 
 /// Names one direction of one validator's link.
@@ -117,6 +122,14 @@ struct LinkMeterModel {
 impl Frame {
     pub(super) fn is_control(&self) -> bool {
         matches!(self.content, Content::Messages(..))
+    }
+
+    /// Returns whether it travels over TCP, with the priority of control messages.
+    pub(super) fn is_control_record(&self) -> bool {
+        matches!(
+            self.content,
+            Content::ResendRequest(_) | Content::Resent(Resend { is_control: true, .. })
+        )
     }
 
     pub(super) fn is_datagram(&self) -> bool {
@@ -226,7 +239,7 @@ impl Links {
         if cost.is_zero() {
             return self.leave_link(id, frame, now, scheduler);
         }
-        if matches!(frame.content, Content::Messages(..) | Content::ResendRequest { .. }) {
+        if frame.is_control() || frame.is_control_record() {
             let buffer_delay = if id.is_uplink { Duration::ZERO } else { MAX_BUFFER_DELAY };
             let buffered_until = now + link.get_backlog(now).min(buffer_delay);
             let time = link.preempt_queues(cost, now).max(buffered_until);

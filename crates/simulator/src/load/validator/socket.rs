@@ -10,7 +10,7 @@ use kiravale_consensus::Event;
 use kiravale_types::ValidatorIndex;
 
 use super::{Process, Work};
-use crate::load::links::{Content, Frame};
+use crate::load::links::{Content, Frame, Resend};
 use crate::load::processors::Thread;
 use crate::load::{Environment, costs};
 
@@ -37,6 +37,12 @@ enum FrameState {
     Lost,
     Requested,
     Received,
+}
+
+impl PendingFrame {
+    fn matches(&self, state: FrameState, is_control: bool) -> bool {
+        self.state == state && self.frame.is_control() == is_control
+    }
 }
 
 impl Socket {
@@ -103,32 +109,35 @@ impl Process {
     }
 
     pub(super) fn request_resend(&mut self, peer: ValidatorIndex, env: &mut Environment) {
-        let (mut frame_count, mut byte_count, mut has_control) = (0, 0, false);
-        let pending = self.socket.pending[peer.as_usize()].iter_mut();
-        for lost in pending.filter(|it| it.state == FrameState::Lost) {
-            lost.state = FrameState::Requested;
-            (frame_count, byte_count) = (frame_count + 1, byte_count + lost.frame.byte_count);
-            has_control |= lost.frame.is_control();
-        }
-        if has_control {
-            self.push_event(Event::MessagesDelayed(peer), env);
-        }
-        if frame_count > 0 {
-            let content = Content::ResendRequest { frame_count, byte_count };
-            self.send_frames(vec![self.build_frame(peer, RESEND_REQUEST_BYTES, content)], env);
+        for is_control in [true, false] {
+            let mut resend = Resend { is_control, frame_count: 0, byte_count: 0 };
+            let pending = self.socket.pending[peer.as_usize()].iter_mut();
+            for lost in pending.filter(|it| it.matches(FrameState::Lost, is_control)) {
+                lost.state = FrameState::Requested;
+                resend.frame_count += 1;
+                resend.byte_count += lost.frame.byte_count;
+            }
+            if resend.frame_count > 0 {
+                let content = Content::ResendRequest(resend);
+                self.send_frames(vec![self.build_frame(peer, RESEND_REQUEST_BYTES, content)], env);
+                if is_control {
+                    self.push_event(Event::MessagesDelayed(peer), env);
+                }
+            }
         }
     }
 
-    /// Decodes the first `frame_count` requested frames of `peer`, and those that waited for them.
+    /// Decodes the frames that `peer` has resent, and those that waited for them.
     pub(super) fn receive_resent(
         &mut self,
         peer: ValidatorIndex,
-        frame_count: usize,
+        resend: Resend,
         env: &mut Environment,
     ) {
         let mut pending = std::mem::take(&mut self.socket.pending[peer.as_usize()]);
-        let requested = pending.iter_mut().filter(|it| it.state == FrameState::Requested);
-        requested.take(frame_count).for_each(|it| it.state = FrameState::Received);
+        let requested =
+            pending.iter_mut().filter(|it| it.matches(FrameState::Requested, resend.is_control));
+        requested.take(resend.frame_count).for_each(|it| it.state = FrameState::Received);
         let mut has_control_gap = false;
         for entry in pending {
             let is_control = entry.frame.is_control();

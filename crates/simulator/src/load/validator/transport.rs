@@ -222,14 +222,14 @@ impl Process {
             Content::DownloadResponse(id, response) => {
                 self.receive_response(peer, (id, response), env)
             }
-            Content::ResendRequest { frame_count, byte_count } => {
-                env.links.count_traffic("resent", 1, byte_count);
+            Content::ResendRequest(resend) => {
+                env.links.count_traffic("resent", 1, resend.byte_count);
                 self.send_frames(
-                    vec![self.build_frame(peer, byte_count, Content::Resent(frame_count))],
+                    vec![self.build_frame(peer, resend.byte_count, Content::Resent(resend))],
                     env,
                 )
             }
-            Content::Resent(frame_count) => self.receive_resent(peer, frame_count, env),
+            Content::Resent(resend) => self.receive_resent(peer, resend, env),
             Content::FromClient(..) | Content::ToClient(..) => {}
         }
     }
