@@ -158,6 +158,7 @@ impl CoreHandle {
                         Message::OptimisticProposal(_)
                             | Message::BftProposal(_)
                             | Message::Certificate(_)
+                            | Message::Notarization(_)
                     )
                 )
         );

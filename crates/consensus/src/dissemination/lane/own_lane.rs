@@ -132,11 +132,6 @@ impl OwnLane {
         }
     }
 
-    /// H3: lets the queued requests leave at once, so that the handover orders them.
-    pub fn skip_pacing(&mut self) {
-        self.last_batch_at = None;
-    }
-
     /// R3: an empty batch yields a block with a current timestamp.
     pub fn request_empty_batch(&mut self) {
         self.is_empty_batch_requested = true;
@@ -197,11 +192,14 @@ impl OwnLane {
 
     /// F8. A batch causes no round of votes, so its interval is shorter than that of blocks.
     fn get_batch_time(&self, env: &Environment) -> Duration {
+        // G4: a request that misses the seal of a retiring key travels twice.
+        let congestion =
+            env.get_congestion() * u32::from(!env.peers.is_link_retiring(env.config.own_index));
         let interval = if self.queued_bytes < get_full_batch_bytes(env) {
             env.config
                 .get_min_pacing_interval()
                 .saturating_sub(env.config.parameters.min_pacing_interval / 2)
-                + (2 * env.get_congestion()).min(env.timing.pacing_interval)
+                + (2 * congestion).min(env.timing.pacing_interval)
         } else {
             Duration::ZERO
         };
@@ -251,8 +249,8 @@ impl OwnLane {
             batch.get_requests().iter().rev().for_each(|it| self.queue.push_front(it.clone()));
         }
         self.queued_bytes = self.queue.iter().map(|request| request.as_bytes().len()).sum();
-        (self.last_batch, self.sent_bytes, self.send_window) = (None, 0, SendWindow::new(env));
-        self.skip_pacing();
+        (self.last_batch, self.last_batch_at) = (None, None);
+        (self.sent_bytes, self.send_window) = (0, SendWindow::new(env));
         self.incarnation.iter_mut().for_each(|incarnation| incarnation.rejoin_position = None);
     }
 }
