@@ -192,6 +192,7 @@ impl Client {
             dialer: Default::default(),
             last_failure: Default::default(),
             directory_cache: Default::default(),
+            creation_guard: Default::default(),
         });
         Ok(Self::from_reader(Arc::new(Reader::new(ConnectionPool::new(identity, home)))))
     }
@@ -411,11 +412,14 @@ impl Client {
         let Identity { consortium, signer, config, .. } = self.get_identity();
         record.check_after()?;
         record.check_confidentiality(!config.encryption_keys.is_empty())?;
-        let streams = self.resolve_updates(&record).await?;
+        let mut streams = self.resolve_updates(&record).await?;
+        consortium.check_author(signer.get_public_key(), record.kind)?;
+        record.kind.check_trade_id(&record.trade_id)?;
+        if streams.iter().any(|update| update.expected_version.is_none()) {
+            Box::pin(self.guard_creations(&record, &mut streams)).await?;
+        }
         let Record { request_id, kind, trade_id, payload, after, recipients, .. } = record;
         let plaintext = payload.clone();
-        consortium.check_author(signer.get_public_key(), kind)?;
-        kind.check_trade_id(&trade_id)?;
         let (payload, selected_keys) = match recipients {
             Some(names) => Box::pin(self.encrypt_record(request_id, &names, payload)).await?,
             None => (payload, None),

@@ -62,6 +62,7 @@ pub(crate) struct Identity {
     pub dialer: Dialer<ServerStream>,
     pub last_failure: LastFailure,
     pub directory_cache: DirectoryCache,
+    pub creation_guard: crate::streams::CreationGuard,
 }
 
 /// The socket closes once this and every call on it are dropped.

@@ -99,8 +99,8 @@ pub(crate) fn compare_content(
             &identity.consortium.get_committee(),
             &request.get_key(),
         )
-        && (request.iter_updates().map(EnvelopeUpdate::strip_proof))
-            .eq(updates.iter().map(|update| update.strip_proof()))
+        && (request.iter_updates().map(EnvelopeUpdate::to_content))
+            .eq(updates.iter().map(|update| update.to_content()))
     {
         require_record(certificate)
     } else {

@@ -1,5 +1,6 @@
 //! Reads of a stream. Certificates prove its versions, and f + 1 receipts prove which is the last.
 
+mod creation;
 mod reassignment;
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use kiravale_types::stream::{
 use kiravale_types::{CertifiedHead, CommitCertificate, Committee, Entry, Position};
 use parking_lot::Mutex;
 
+pub(crate) use self::creation::CreationGuard;
 use crate::progress::record_completed_step;
 use crate::reads::{Reader, get_height};
 use crate::search_receipts::SearchReceipts;
@@ -54,6 +56,7 @@ struct LastRecord {
 impl Client {
     /// Returns the stream `name` after every record that was certified before the call or, with
     /// `allow_stale`, at the highest head of f + 1 validators. Up to f validators cannot omit a version.
+    /// It fails if no stream has that name, and one has it as its id.
     pub async fn get_stream(&self, name: &str) -> Result<StreamStatus, Error> {
         Ok(self.read_stream_status(name).await?.0)
     }
@@ -130,6 +133,14 @@ impl Client {
             // Validators keep only the last reassignment, which is after `head`.
             head = self.get_consortium().get_newest_head();
         };
+        if last_record.is_none()
+            && let Ok(named_id) = name.parse::<StreamId>()
+        {
+            let end = Position(head.as_ref().map_or(0, |head| head.header.entry_count));
+            if run_in_task(reader.read_last_record(named_id, end)).await?.record.is_some() {
+                return Err(StreamError::IdAsName(named_id).into());
+            }
+        }
         let state = last_record.as_ref().and_then(|it| it.entry.find_stream_state(&id));
         let committee = self.get_consortium().get_committee();
         let version = state.map_or(0, |state| state.version.0);

@@ -124,6 +124,7 @@ fn draw_updates(request_number: usize, world: &mut World) -> Vec<StreamUpdate> {
     let draw_update = |owner| StreamUpdate {
         name: format!("{owner}{}", request_number / 8),
         expected_version: [None, None, Some(0), Some(1)][rng.random_range(0..4)],
+        may_create: !request_number.is_multiple_of(3),
         writers: writers[rng.random_range(0..writers.len())].clone(),
     };
     owners.iter().map(draw_update).collect()

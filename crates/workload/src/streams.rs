@@ -56,7 +56,7 @@ impl Streams {
         }
     }
 
-    /// Returns an update of the stream that `member` has for the trade `trade_rank`.
+    /// Returns an update of the stream that `member` has for the trade `trade_rank`, which creates it if needed.
     pub fn build_append(member: u32, trade_rank: u64) -> EnvelopeUpdate {
         build_owned_update(member, Digest::hash_value("trade stream", &trade_rank), None)
     }
@@ -79,5 +79,13 @@ fn build_owned_update(
     expected_version: Option<StreamVersion>,
 ) -> EnvelopeUpdate {
     let (owner, name_key) = (Some(MemberId(member as u16)), PublicKey(name.0));
-    EnvelopeUpdate { owner, name_key, expected_version, next_writers: None, name_proof: None }
+    let may_create = expected_version.is_none();
+    EnvelopeUpdate {
+        owner,
+        name_key,
+        expected_version,
+        may_create,
+        next_writers: None,
+        name_proof: None,
+    }
 }

@@ -83,7 +83,8 @@ def _encode_update(update: StreamUpdate) -> dict[str, object]:
     except ValueError as error:
         raise errors.FormatError(str(error)) from None
     name = check_text("name", update.name)
-    return {"name": name, "expected_version": version, "writers": writers}
+    may_create = check_type("may_create", update.may_create, bool)
+    return {"name": name, "expected_version": version, "may_create": may_create, "writers": writers}
 
 
 def decode_entries(encoded: Iterable[EncodedEntry]) -> tuple[Entry, ...]:

@@ -150,7 +150,8 @@ class Envelope:
         )
         encoding += _encode_after(self.after) + bytes([len(trade_id)]) + trade_id
         if self.streams:
-            encoding += bytes([len(self.streams)]) + b"".join(map(encode_binary, self.streams))
+            encoding += bytes([len(self.streams)])
+            encoding += b"".join(update.encode_binary() for update in self.streams)
         return encoding
 
     @classmethod
@@ -164,8 +165,8 @@ class Envelope:
         request_id, kind = UUID(bytes=id_bytes), _decode_kind(kind)
         streams: tuple[EnvelopeUpdate, ...] = ()
         if version == _STREAM_ENVELOPE_VERSION:
-            codec = get_codec(EnvelopeUpdate)
-            streams = tuple(codec.read_value(reader) for _ in range(reader.read_integer(1)))
+            update_count = reader.read_integer(1)
+            streams = tuple(EnvelopeUpdate.read_binary(reader) for _ in range(update_count))
             if not streams:
                 raise FormatError("an envelope of version 3 has no stream")
         return cls(

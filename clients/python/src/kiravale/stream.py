@@ -2,11 +2,12 @@
 
 import enum
 from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Annotated, Literal
+from dataclasses import dataclass, field
+from typing import Annotated, Literal, Self
 
 from kiravale.crypto import compute_hash
 from kiravale.encoding import (
+    OPTIONAL_JSON,
     U8,
     U16,
     U64,
@@ -21,6 +22,7 @@ from kiravale.errors import FormatError
 
 MAX_UPDATE_COUNT = 8
 _MAX_WRITER_COUNT = 16
+_MAY_CREATE_TAG = 2
 _KEYWORDS: tuple[Literal["nobody", "anyone"], ...] = ("nobody", "anyone")
 
 WriterIds = Literal["nobody", "anyone"] | tuple[int, ...]
@@ -37,6 +39,8 @@ class StreamUpdate:
     expected_version: int | None = None
     #: The writers after the update. By default they stay, and a new stream's is its creator.
     writers: Literal["nobody", "anyone"] | Sequence[str] | None = None
+    #: Lets an update without `expected_version` create the stream. Otherwise only version 0 does.
+    may_create: bool = field(default=False, kw_only=True)
 
 
 class _WritersCodec(Codec):
@@ -72,6 +76,8 @@ class _WritersCodec(Codec):
 
 
 _WriterSet = Annotated[WriterIds, _WritersCodec()]
+_UPDATE_PREFIX_CODEC = get_codec(tuple[U16 | None, PublicKey, U8])
+_UPDATE_SUFFIX_CODEC = get_codec(tuple[_WriterSet | None, Signature | None])
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,10 +89,30 @@ class EnvelopeUpdate:
     expected_version: U64 | None
     next_writers: _WriterSet | None
     name_proof: Signature | None
+    may_create: Annotated[bool, OPTIONAL_JSON] = False
 
     def __post_init__(self) -> None:
+        if self.may_create and self.expected_version is not None:
+            raise FormatError("an update has both may_create and expected_version")
         if (self.owner is None and not self.expected_version) != (self.name_proof is not None):
             raise FormatError("expected a name_proof exactly if an unowned stream can be created")
+
+    @classmethod
+    def read_binary(cls, reader: ByteReader) -> Self:
+        owner, name_key, tag = _UPDATE_PREFIX_CODEC.read_value(reader)
+        if tag > _MAY_CREATE_TAG:
+            raise FormatError(f"the tag of expected_version is {tag}, expected at most 2")
+        version = reader.read_integer(8) if tag == 1 else None
+        writers, name_proof = _UPDATE_SUFFIX_CODEC.read_value(reader)
+        return cls(owner, name_key, version, writers, name_proof, tag == _MAY_CREATE_TAG)
+
+    def encode_binary(self) -> bytes:
+        tag, version = _MAY_CREATE_TAG if self.may_create else 0, b""
+        if self.expected_version is not None:
+            tag, version = 1, self.expected_version.to_bytes(8, "little")
+        prefix = _UPDATE_PREFIX_CODEC.encode_value((self.owner, self.name_key, tag))
+        suffix = _UPDATE_SUFFIX_CODEC.encode_value((self.next_writers, self.name_proof))
+        return prefix + version + suffix
 
     def compute_stream_id(self, ledger_id: bytes) -> bytes:
         return compute_stream_id(ledger_id, self.owner, self.name_key)
@@ -132,6 +158,11 @@ class StreamRejection:
     last_writer: U16 | None
 
     def __str__(self) -> str:
+        if self.reason == StreamCondition.VERSION and self.last_position is None:
+            return (
+                "the stream does not exist; check its name and @OWNER/ (a stream id is not a "
+                "name), or create it with expected_version 0 or may_create"
+            )
         cause = (
             "the stream does not have the expected version",
             "the stream's writers do not allow this member's update",

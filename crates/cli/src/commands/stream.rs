@@ -45,10 +45,15 @@ pub struct UpdateArguments {
     /// it to update up to 8 streams atomically. A rejection exits with status 5
     #[arg(long, value_name = "NAME")]
     stream: Vec<String>,
-    /// The version that the stream must have: its number of records, 0 for a new one, or `any`. Give it
+    /// The version that the stream must have: its number of records, 0 to create it, or `any` above 0. Give it
     /// once for each --stream [default: any]
     #[arg(long, value_name = "N", requires = "stream", value_parser = parse_version)]
     expected_version: Vec<Option<u64>>,
+    /// Create the stream if it does not exist, and has no --expected-version. Give it once for each --stream
+    /// [default: false]
+    #[arg(long, value_name = "BOOL", requires = "stream", num_args = 0..=1)]
+    #[arg(default_missing_value = "true", ignore_case = true)]
+    may_create: Vec<bool>,
     /// The stream's next writers: up to 16 members separated by commas, `anyone`, `nobody` or `unchanged`.
     /// Give it once for each --stream [default: unchanged; for a new stream, its creator]
     #[arg(long, value_name = "MEMBERS", requires = "stream")]
@@ -135,9 +140,11 @@ fn parse_version(text: &str) -> Result<Option<u64>, &'static str> {
 impl UpdateArguments {
     pub fn build_updates(&self) -> Result<Vec<StreamUpdate>> {
         let stream_count = self.stream.len();
-        for (name, count) in
-            [("--expected-version", self.expected_version.len()), ("--writers", self.writers.len())]
-        {
+        for (name, count) in [
+            ("--expected-version", self.expected_version.len()),
+            ("--may-create", self.may_create.len()),
+            ("--writers", self.writers.len()),
+        ] {
             ensure!(
                 count == 0 || count == stream_count,
                 "{name} has {count} values, expected one for each --stream ({stream_count})"
@@ -147,6 +154,7 @@ impl UpdateArguments {
         let updates = self.stream.iter().enumerate().map(|(index, name)| StreamUpdate {
             name: name.clone(),
             expected_version: self.expected_version.get(index).copied().flatten(),
+            may_create: self.may_create.get(index) == Some(&true),
             writers: self.writers.get(index).filter(|&writers| *writers != unchanged).cloned(),
         });
         Ok(updates.collect())

@@ -53,6 +53,7 @@ impl SubmissionBatch {
     /// Makes `record` the next one of the batch, and the call that the `after` of a later update names. In
     /// ordered mode, only the first poll of [`BatchCall::start_submission`] fixes its index.
     pub fn add_record(&self, record: Record) -> BatchCall {
+        self.client.get_identity().creation_guard.note_creations(&record);
         let state = match self.client.get_identity().config.is_ordered {
             true => Ok(CallState::Ordered(record)),
             false => {

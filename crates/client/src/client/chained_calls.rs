@@ -29,6 +29,7 @@ impl Client {
         named_row: Option<PendingRow>,
     ) -> Result<Submission, Error> {
         let Shared { jobs, capacity, chains, call_order, .. } = &*self.0;
+        self.get_identity().creation_guard.note_creations(&record);
         let (caller, mut submission) = Submission::open_channel();
         let permit: Permit = unconstrained(capacity.acquire_permit()).boxed().shared();
         let AddedCall { entry, validity, update } = {

@@ -106,8 +106,8 @@ impl Identity {
         let has_plaintext = |it: Bytes| self.has_content(entry, &describe_content(&payload, &it));
         submitted.get_envelope_kind() == recorded.get_envelope_kind()
             && submitted.get_trade_id() == recorded.get_trade_id()
-            && (submitted.iter_updates().map(EnvelopeUpdate::strip_proof))
-                .eq(recorded.iter_updates().map(EnvelopeUpdate::strip_proof))
+            && (submitted.iter_updates().map(EnvelopeUpdate::to_content))
+                .eq(recorded.iter_updates().map(EnvelopeUpdate::to_content))
             && (self.consortium.decrypt_payload(submitted, &self.config.encryption_keys))
                 .is_ok_and(has_plaintext)
     }

@@ -36,6 +36,7 @@ pub(crate) use self::chain::Dependency;
 use self::chain::{Chain, SignedRequest};
 use self::ordered_streams::OrderedStreams;
 pub(crate) use self::prerequisites::{Prerequisites, RowPredecessors};
+pub(crate) use self::recent_map::RecentMap;
 use self::refused_updates::{RefusedUpdate, RefusedUpdates};
 pub use self::row_links::PendingRow;
 pub(crate) use self::updates::{Progress, ResultSender};

@@ -7,7 +7,7 @@ use std::hash::Hash;
 const GENERATION_LENGTH: usize = 1 << 16;
 
 /// Keeps at least the last [`GENERATION_LENGTH`] inserted keys, and at most twice as many.
-pub(super) struct RecentMap<K, V> {
+pub(crate) struct RecentMap<K, V> {
     /// The current generation, and the previous one. No key is in both.
     generations: [HashMap<K, V>; 2],
 }

@@ -11,7 +11,7 @@ use super::{Fields, MAX_ROW_BYTES, RowError, normalize_name, parse_kind};
 use crate::encryption::parse_recipients;
 
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
-const COLUMN_NAMES: [&str; 11] = [
+const COLUMN_NAMES: [&str; 12] = [
     "kind",
     "trade_id",
     "payload",
@@ -21,6 +21,7 @@ const COLUMN_NAMES: [&str; 11] = [
     "recipients",
     "stream",
     "expected_version",
+    "may_create",
     "writers",
     "streams",
 ];

@@ -115,6 +115,7 @@ struct JsonRow<'a> {
     after: Option<String>,
     stream: Option<String>,
     expected_version: Option<u64>,
+    may_create: Option<bool>,
     writers: Option<Writers>,
     streams: Option<Vec<StreamUpdate>>,
     #[serde(default)]
@@ -358,6 +359,7 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         after,
         stream,
         expected_version,
+        may_create,
         writers,
         streams,
         version_observed,
@@ -370,7 +372,8 @@ fn parse_json_row(line: &str) -> Result<Fields, String> {
         if json.starts_with('"') { serde_json::from_str(json) } else { Ok(json.to_owned()) }
     });
     let payload = payload.transpose().map_err(describe)?;
-    let streams = StreamFields { stream, expected_version, writers, streams }.into_updates()?;
+    let streams =
+        StreamFields { stream, expected_version, may_create, writers, streams }.into_updates()?;
     let recipients = match recipients {
         Some(JsonRecipients::List(names)) => Some(names),
         Some(JsonRecipients::Text(text)) => Some(parse_recipients(&text)?),

@@ -272,7 +272,7 @@ impl RequestSummary {
     pub fn new(request: &Request) -> Self {
         let updates = request
             .iter_updates()
-            .flat_map(|it| kiravale_types::encoding::encode(&it.strip_proof()));
+            .flat_map(|it| kiravale_types::encoding::encode(&it.to_content()));
         let content_digest = Digest::hash_parts(&[
             &[request.get_envelope_kind() as u8],
             &request.get_payload_digest().0,

@@ -58,6 +58,11 @@ impl RegistryView {
         let find_label = |key: &PublicKey| {
             Some((*key, registry.client_labels.get(key).filter(|it| !it.is_empty())?.clone()))
         };
+        let mut protocol = registry.get_protocol_state().clone();
+        // The first block will found the ledger with the protocol of its builders.
+        if state.header.height.0 == 0 {
+            protocol.active = state.get_child_protocol();
+        }
         Self {
             entry_count: state.header.entry_count,
             set_number: registry.get_set_number(),
@@ -68,7 +73,7 @@ impl RegistryView {
             members,
             auditors: registry.get_auditors().to_vec(),
             proposals: registry.report_proposals(now),
-            protocol: registry.get_protocol_state().clone(),
+            protocol,
             quotas: registry.get_quotas().clone(),
             encryption_keys: registry.encryption_keys.list_keys(),
         }

@@ -374,8 +374,8 @@ impl Request {
         self.get_envelope_kind() == other.get_envelope_kind()
             && self.get_trade_id() == other.get_trade_id()
             && self.get_payload_digest() == other.get_payload_digest()
-            && (self.iter_updates().map(EnvelopeUpdate::strip_proof))
-                .eq(other.iter_updates().map(EnvelopeUpdate::strip_proof))
+            && (self.iter_updates().map(EnvelopeUpdate::to_content))
+                .eq(other.iter_updates().map(EnvelopeUpdate::to_content))
     }
 
     /// Returns the whole encoding, with the hint.

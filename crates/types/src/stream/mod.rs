@@ -25,6 +25,10 @@ pub use writers::{MemberList, WriterSet};
 use crate::limits::{MAX_STREAM_UPDATE_COUNT, MAX_STREAM_WRITER_COUNT};
 use crate::{RequestError, TradeIdError};
 
+/// The remedies for an update of a stream that does not exist.
+const CREATION_HINT: &str = "check its name and @OWNER/ (a stream id is not a name), or create it with \
+                             expected_version 0 or may_create";
+
 /// Why stream updates cannot be signed or decoded.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)]
@@ -35,6 +39,10 @@ pub enum StreamError {
     Owner(Box<str>),
     #[error("the stream name fits several members, so put its owner in double quotes, as in {0}")]
     AmbiguousOwner(Box<str>),
+    #[error("stream {0:?} does not exist; {CREATION_HINT}")]
+    Absent(Box<str>),
+    #[error("{0} is the id of a stream, expected its name")]
+    IdAsName(StreamId),
     #[error("writer {0:?} is not the name of a member")]
     UnknownWriter(Box<str>),
     #[error("expected 1 to {MAX_STREAM_WRITER_COUNT} distinct writers")]

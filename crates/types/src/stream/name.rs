@@ -25,6 +25,11 @@ pub struct StreamUpdate {
     /// The version that the stream must have. 0 requires a new stream.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_version: Option<u64>,
+    /// Lets an update without `expected_version` create the stream. Otherwise only version 0 does, so a mistyped
+    /// name is rejected. It is no part of a row's derived id, or of the content that a retry must repeat.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_create: bool,
     /// The writers after the update. Without it they stay, and a new stream's writer is its creator.
     #[serde(default, alias = "next_writers", skip_serializing_if = "Option::is_none")]
     pub writers: Option<Writers>,
@@ -55,9 +60,9 @@ pub struct StreamKey {
 }
 
 impl StreamUpdate {
-    /// Returns an update whose only condition is that its member may write the stream.
+    /// Returns an update whose only conditions are that the stream exists, and that its member may write it.
     pub fn new(name: impl Into<String>) -> Self {
-        Self { name: name.into(), expected_version: None, writers: None }
+        Self { name: name.into(), expected_version: None, may_create: false, writers: None }
     }
 
     /// Sets [`StreamUpdate::expected_version`].
@@ -65,9 +70,19 @@ impl StreamUpdate {
         Self { expected_version: Some(version), ..self }
     }
 
+    /// Sets [`StreamUpdate::may_create`].
+    pub fn with_may_create(self) -> Self {
+        Self { may_create: true, ..self }
+    }
+
     /// Sets [`StreamUpdate::writers`].
     pub fn with_writers(self, writers: Writers) -> Self {
         Self { writers: Some(writers), ..self }
+    }
+
+    /// Returns whether the update applies to a stream that does not exist.
+    pub fn allows_creation(&self) -> bool {
+        self.expected_version.map_or(self.may_create, |version| version == 0)
     }
 
     /// Fails exactly if [`StreamUpdate::resolve_all`] does, and derives no key.
@@ -96,7 +111,9 @@ impl StreamUpdate {
             let key = StreamKey::resolve_name(&update.name, committee)?;
             let writers = update.writers.as_ref().map(|it| it.resolve_names(committee));
             let version = update.expected_version.map(StreamVersion);
-            Ok((key.id, key.build_update(request, version, writers.transpose()?)))
+            let may_create = update.may_create && version.is_none();
+            let resolved = key.build_update(request, version, writers.transpose()?);
+            Ok((key.id, EnvelopeUpdate { may_create, ..resolved }))
         };
         let mut resolved =
             updates.iter().map(resolve_update).collect::<Result<Vec<_>, StreamError>>()?;
@@ -195,8 +212,14 @@ impl StreamKey {
         next_writers: Option<WriterSet>,
     ) -> EnvelopeUpdate {
         let (owner, name_key) = (self.owner, self.name_key.get_public_key());
-        let update =
-            EnvelopeUpdate { owner, name_key, expected_version, next_writers, name_proof: None };
+        let update = EnvelopeUpdate {
+            owner,
+            name_key,
+            expected_version,
+            may_create: false,
+            next_writers,
+            name_proof: None,
+        };
         let name_proof = update.needs_name_proof().then(|| {
             let statement = encode_name_statement(&self.ledger_id, request);
             self.name_key.sign(&frame_message(NAME_PROOF_DOMAIN, &statement))

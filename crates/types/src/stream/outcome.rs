@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{EnvelopeUpdate, WriterSet};
+use super::{CREATION_HINT, EnvelopeUpdate, WriterSet};
 use crate::{MemberId, Position, StreamVersion};
 
 /// The part of a request with updates that validators fill in. Its leaf covers it.
@@ -66,7 +66,7 @@ pub struct StreamRejection {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum StreamCondition {
-    /// The stream has the expected version.
+    /// The stream has the expected version. Without one it exists, unless the update may create it.
     Version,
     /// The member is a writer, and may choose the next writers.
     Writer,
@@ -126,6 +126,9 @@ impl StreamRejection {
 
 impl std::fmt::Display for StreamRejection {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if (self.reason, self.last_position) == (StreamCondition::Version, None) {
+            return write!(formatter, "the stream does not exist; {CREATION_HINT}");
+        }
         formatter.write_str(match self.reason {
             StreamCondition::Version => "the stream does not have the expected version",
             StreamCondition::Writer => "the stream's writers do not allow this member's update",

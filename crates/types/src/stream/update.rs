@@ -11,6 +11,8 @@ use crate::limits::MAX_STREAM_UPDATE_COUNT;
 use crate::{Digest, MemberId, PublicKey, RequestKey, Signature, StreamVersion};
 
 pub const NAME_PROOF_DOMAIN: &str = "kiravale/stream-creation/v1";
+/// The tag that replaces that of an absent `expected_version` if `may_create` is set.
+const MAY_CREATE_TAG: u8 = 2;
 
 define_byte_array!(
     /// The id of a stream: a hash of the ledger id, the owner and the name's key.
@@ -19,9 +21,7 @@ define_byte_array!(
 );
 
 /// The update of one stream, as a client signs it.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EnvelopeUpdate {
     /// The only member that can create the stream, or `None` for all that know its name.
@@ -30,6 +30,9 @@ pub struct EnvelopeUpdate {
     pub name_key: PublicKey,
     /// The version that the stream must have. A stream that does not exist has version 0.
     pub expected_version: Option<StreamVersion>,
+    /// Lets an update without `expected_version` create the stream. It needs protocol 6 (G8).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_create: bool,
     /// The writers after the update. Without it they stay, and a new stream's writer is its creator.
     pub next_writers: Option<WriterSet>,
     /// The signature by `name_key` of the request's key. It keeps a member that sees the request in a
@@ -51,14 +54,15 @@ impl EnvelopeUpdate {
         StreamId::compute(ledger_id, self.owner, &self.name_key)
     }
 
-    /// Returns whether the update can create a stream without an owner.
+    /// Returns whether the update can create a stream without an owner, under any protocol.
     pub fn needs_name_proof(&self) -> bool {
         self.owner.is_none() && self.expected_version.is_none_or(|version| version.0 == 0)
     }
 
-    /// Returns the update without the proof, which differs between the keys of one member.
-    pub fn strip_proof(self) -> Self {
-        Self { name_proof: None, ..self }
+    /// Returns the part that a retry must repeat (R2). The proof differs between the keys of one member, and
+    /// `may_create` between protocols.
+    pub fn to_content(self) -> Self {
+        Self { name_proof: None, may_create: false, ..self }
     }
 
     /// Returns the effect of this update by `writer` on a stream in `state`, which is `None` for a
@@ -83,6 +87,33 @@ impl EnvelopeUpdate {
                 previous_writers: writers,
             })
         }
+    }
+}
+
+impl BorshSerialize for EnvelopeUpdate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        // With both fields the tag is 3, which no reader accepts.
+        let tag =
+            u8::from(self.expected_version.is_some()) + u8::from(self.may_create) * MAY_CREATE_TAG;
+        BorshSerialize::serialize(&(self.owner, self.name_key, tag), writer)?;
+        if let Some(version) = &self.expected_version {
+            BorshSerialize::serialize(version, writer)?;
+        }
+        BorshSerialize::serialize(&(&self.next_writers, &self.name_proof), writer)
+    }
+}
+
+impl BorshDeserialize for EnvelopeUpdate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (owner, name_key, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let expected_version = match tag {
+            0 | MAY_CREATE_TAG => None,
+            1 => Some(StreamVersion::deserialize_reader(reader)?),
+            _ => return Err(io::Error::other("the tag of expected_version is above 2")),
+        };
+        let (next_writers, name_proof) = BorshDeserialize::deserialize_reader(reader)?;
+        let may_create = tag == MAY_CREATE_TAG;
+        Ok(Self { owner, name_key, expected_version, may_create, next_writers, name_proof })
     }
 }
 

@@ -80,10 +80,10 @@ struct PayloadArguments {
     attachment: Option<PathBuf>,
     /// Submit every row of this JSON Lines or CSV file, or of standard input for `-`. The fields
     /// are kind, trade_id, payload or payload_base64, and request_id unless --import-id is given.
-    /// after, recipients, stream, expected_version and writers are optional
+    /// after, recipients, stream, expected_version, may_create and writers are optional
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "kind", "trade_id", "request_id", "after", "certificate_output", "payload_output", "stream",
-        "expected_version", "writers", "compact", "salt_file"
+        "expected_version", "may_create", "writers", "compact", "salt_file"
     ])]
     file: Option<PathBuf>,
 }
