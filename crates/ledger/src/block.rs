@@ -42,6 +42,8 @@ pub enum SkipReason {
     Expired,
     /// Its trade id breaks the rule for a new record (G8).
     TradeId(TradeIdError),
+    /// An update has `may_create`, which the block's protocol cannot encode (G8).
+    EarlyMayCreate,
     /// No entry satisfies its `after`.
     AfterMissing,
     /// Its payload is encrypted for a retired key (G8).

@@ -1,4 +1,4 @@
-//! A second implementation of R6, with which the history checker and the simulator replay a ledger. It
+//! A second implementation of R6 in protocol 6, with which the history checker and the simulator replay a ledger. It
 //! shares only the formats with the block builder.
 
 use std::collections::HashMap;
@@ -107,6 +107,9 @@ fn find_failure(
         return Some(StreamCondition::Version);
     }
     let Some(Stream { writers, .. }) = stream else {
+        if update.expected_version.is_none() && !update.may_create {
+            return Some(StreamCondition::Version);
+        }
         return (update.owner.unwrap_or(member) != member).then_some(StreamCondition::Owner);
     };
     let is_allowed = match writers {

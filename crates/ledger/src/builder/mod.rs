@@ -157,7 +157,7 @@ impl BlockBuilder {
         self.roles.refresh_roles(&self.head.registry);
         let changes = ancestors.iter().rev().filter_map(|it| self.stream_changes.get(&it.hash));
         let mut selection = Selection {
-            streams: StreamEvaluator::new(committee, changes.collect()),
+            streams: StreamEvaluator::new(committee, rules, changes.collect()),
             governance: GovernanceFilter::new(&self.roles, registry, location, rules),
             roles: &self.roles,
             quotas: QuotaMeter::new(&parent, timestamp),

@@ -3,7 +3,7 @@
 use std::io;
 
 use ahash::AHashMap;
-use kiravale_types::governance::RegistryIndex;
+use kiravale_types::governance::{RegistryIndex, RuleVersion};
 use kiravale_types::stream::{
     AppliedUpdates, StreamId, StreamOutcome, StreamRejection, StreamState,
 };
@@ -17,6 +17,7 @@ pub type StreamChanges = AHashMap<StreamId, StreamState>;
 /// The streams at the next position of the block under construction.
 pub struct StreamEvaluator<'a> {
     committee: &'a Committee,
+    rules: RuleVersion,
     /// The changes of the ancestors that the index may lack, the newest first.
     ancestor_changes: Vec<&'a StreamChanges>,
     pub changes: StreamChanges,
@@ -24,9 +25,13 @@ pub struct StreamEvaluator<'a> {
 }
 
 impl<'a> StreamEvaluator<'a> {
-    pub fn new(committee: &'a Committee, ancestor_changes: Vec<&'a StreamChanges>) -> Self {
+    pub fn new(
+        committee: &'a Committee,
+        rules: RuleVersion,
+        ancestor_changes: Vec<&'a StreamChanges>,
+    ) -> Self {
         let (changes, member_ids) = Default::default();
-        Self { committee, ancestor_changes, changes, member_ids }
+        Self { committee, rules, ancestor_changes, changes, member_ids }
     }
 
     /// Returns the id of `member`, which has the key `client`, or `None` for a candidate.
@@ -52,7 +57,9 @@ impl<'a> StreamEvaluator<'a> {
         index: &impl RequestIndex,
     ) -> io::Result<Request> {
         let (mut updates, mut next_states) = (Vec::with_capacity(1), Vec::with_capacity(1));
-        for (update_index, update) in (0..).zip(request.iter_updates()) {
+        for (update_index, mut update) in (0..).zip(request.iter_updates()) {
+            // Before protocol 6, every update without an expected version may create its stream (G8).
+            update.may_create |= self.rules <= RuleVersion::Fifth;
             let id = update.compute_stream_id(self.committee.get_ledger_id());
             let state = self.find_state(&id, index)?;
             let result = match registry.get_stream_grant(&id) {

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ahash::AHashMap;
 use kiravale_ledger::{LedgerBlock, SkipReason};
-use kiravale_types::{CertifiedHead, Position, Request, RequestKey};
+use kiravale_types::{CertifiedHead, Position, Request, RequestError, RequestKey};
 use parking_lot::Mutex;
 
 use super::session::{Decision, RefusalCause, Rejection, Ticket};
@@ -96,6 +96,9 @@ impl PendingTable {
                     SkipReason::Expired => Decision::Rejected(Rejection::Expired),
                     SkipReason::TradeId(error) => {
                         Decision::Rejected(Rejection::Invalid(error.into()))
+                    }
+                    SkipReason::EarlyMayCreate => {
+                        Decision::Rejected(Rejection::Invalid(RequestError::EarlyMayCreate))
                     }
                     // Clients of release 0.4.0 would take a new cause for a failure of this validator.
                     SkipReason::AfterMissing | SkipReason::RetiredRecipient => {

@@ -143,6 +143,8 @@ pub enum RequestError {
         "`after` is a link, which needs exactly one hint, which only a gRPC submission carries; over HTTP, use the predecessor's request_id"
     )]
     MissingHint,
+    #[error("may_create needs protocol 6, which the ledger has not activated; omit it until then")]
+    EarlyMayCreate,
     #[error("request is for ledger {0}")]
     OtherLedger(Digest),
     #[error("payload does not match the length and digest in the envelope")]

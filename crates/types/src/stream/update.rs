@@ -74,7 +74,8 @@ impl EnvelopeUpdate {
     ) -> Result<AppliedUpdate, StreamCondition> {
         let version = state.map_or(StreamVersion(0), |state| state.version);
         let writers = state.map_or_else(|| WriterSet::new_single(writer), |state| state.writers);
-        if self.expected_version.is_some_and(|expected| expected != version) {
+        let is_allowed_without_version = state.is_some() || self.may_create;
+        if !self.expected_version.map_or(is_allowed_without_version, |it| it == version) {
             Err(StreamCondition::Version)
         } else if !writers.allows_update(writer, self.next_writers.as_ref()) {
             Err(StreamCondition::Writer)

@@ -200,6 +200,7 @@ pub(in crate::api) fn encode_rejection(rejection: &Rejection) -> v1::RejectionRe
             | RequestError::TrailingBytes(_)
             | RequestError::Version(_)
             | RequestError::MissingHint
+            | RequestError::EarlyMayCreate
             | RequestError::TradeId(_)
             | RequestError::Field(_) => v1::RejectionReason::Malformed,
             RequestError::PayloadTooLarge(_) | RequestError::TradeIdTooLong(_) => {
