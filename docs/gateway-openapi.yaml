@@ -220,6 +220,9 @@ components:
             properties:
               name: { type: string }
               expected_version: { $ref: "#/components/schemas/Version" }
+              may_create:
+                description: Lets an update without expected_version create the stream. Otherwise only version 0 does
+                type: boolean
               writers: { $ref: "#/components/schemas/Writers" }
         version_observed:
           description: States that a certificate or a read has shown each expected_version. One above 0 needs this or `after`

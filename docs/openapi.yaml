@@ -516,6 +516,9 @@ components:
         owner: { type: [integer, "null"] }
         name_key: { $ref: "#/components/schemas/Hex32" }
         expected_version: *optional_u64
+        may_create:
+          description: Lets an update without expected_version create the stream. Otherwise only version 0 does
+          type: boolean
         next_writers: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Writers" }] }
         name_proof: { oneOf: [{ type: "null" }, { $ref: "#/components/schemas/Signature" }] }
     Writers:

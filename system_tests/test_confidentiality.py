@@ -228,7 +228,7 @@ def test_a_faulty_validator_cannot_substitute_a_key(guide: Devnet) -> None:
 
 
 def test_no_faulty_payload_stops_a_reader(guide: Devnet, tmp_path: Path) -> None:
-    submit = ("submit", "--kind=payment_release", "--trade-id=faulty", "--stream=faulty")
+    submit = ("submit", "--kind=payment_release", "--trade-id=faulty", "--stream=faulty", "--may-create")
     copy = get_payload(guide.run_json_command(*SUBMIT, f"--payload={PLAINTEXT}", *ENCRYPTION))
     start = len(export_rows(guide))
     for payload in [copy, copy[:-1], b"KVCRYPT\1 is our product"]:
@@ -323,7 +323,7 @@ def test_both_verifiers_treat_confidential_records_alike(guide: Devnet, tmp_path
         "attachment": ("--attachment=scan.pdf", *ENCRYPTION),
     }.items():
         output = f"--certificate-output=alike-{name}.json"
-        guide.run_json_command(*SUBMIT, "--stream=alike", output, *payload_options)
+        guide.run_json_command(*SUBMIT, "--stream=alike", "--may-create", output, *payload_options)
     guide.run_script("""
         kiravale stream alike --proof-output alike-proof.json
         jq '.content_key = "00" * 32' disclosure.json > alike-key.json

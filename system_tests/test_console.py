@@ -385,7 +385,10 @@ def test_a_dialog_shows_the_current_writers_of_the_searched_stream(
 
 
 def test_a_stream_search_names_its_writers(devnet: Devnet, page: Page) -> None:
-    streams = [{"name": "LC-2"}, {"name": "BL-2", "writers": ["member-1"]}]
+    streams = [
+        {"name": "LC-2", "may_create": True},
+        {"name": "BL-2", "expected_version": 0, "writers": ["member-1"]},
+    ]
     row = {"kind": "shipment_handoff", "trade_id": "LC-2", "payload": "x", "streams": streams}
     devnet.run_script(f"echo '{json.dumps(row)}' | kiravale submit --file - --import-id BL-2")
     stream_id = devnet.run_json_command("stream", "BL-2")["stream_id"]
@@ -593,6 +596,7 @@ def test_suspension_is_shown_with_its_proposal(devnet: Devnet, page: Page) -> No
 
 def test_the_dialog_of_a_rejection_has_no_badge_of_success(devnet: Devnet, page: Page) -> None:
     record = ["submit", "--kind=payment_release", "--trade-id=K885", "--payload=x", "--stream=K885"]
+    record.append("--may-create")
     position = devnet.run_json_command(*record, "--expected-version=0")["entry"]["position"]
     devnet.run_command("kiravale", *record, "--expected-version=0", expected_code=5)
     search_entries(page, "position", str(position + 1))
@@ -608,6 +612,7 @@ def test_the_dialog_of_a_rejection_has_no_badge_of_success(devnet: Devnet, page:
 def test_a_request_search_lists_a_record_and_a_rejection(devnet: Devnet, page: Page) -> None:
     request_id = str(uuid4())
     record = ["submit", "--kind=payment_release", "--trade-id=K842", "--payload=x", "--stream=K842"]
+    record.append("--may-create")
     record += ["--expected-version=0", f"--request-id={request_id}"]
     devnet.run_json_command(*record)
     rival_option = f"--key={devnet.path}/keys/client-1.key"

@@ -38,6 +38,7 @@ class Row:
             "request_id": self.request_id if has_id else None,
             "stream": self.stream,
             "expected_version": self.expected_version,
+            "may_create": True if self.stream else None,
             "after": self.after,
         }
         return {name: value for name, value in fields.items() if value is not None}

@@ -143,7 +143,7 @@ def test_a_payload_is_returned_unchanged(gateway: Gateway, payload: bytes) -> No
 
 def test_pages_of_a_trade_and_of_a_stream_hold_every_record(gateway: Gateway) -> None:
     def submit_record(index: int) -> Any:
-        update, payload = {"name": "long"}, "x" * 10_000
+        update, payload = {"name": "long", "may_create": True}, "x" * 10_000
         key = f"long/{index}"
         return gateway.submit_record(key, trade_id="LC/long", payload=payload, streams=[update])
 
@@ -248,7 +248,7 @@ def test_bad_input_gets_an_error_that_names_its_cause(gateway: Gateway) -> None:
     ]:
         status, error = gateway.call_route(path)
         assert (status, cause in error["message"]) == (expected_status, True), error
-    gateway.submit_record("bad", streams=[{"name": "a"}])
+    gateway.submit_record("bad", streams=[{"name": "a", "expected_version": 0}])
     assert gateway.get_usage("pending_bytes") == 0
 
 
@@ -363,7 +363,9 @@ def test_null_removes_no_condition_of_a_stream(gateway: Gateway) -> None:
     gateway.submit_record("nullable", 400, streams=None)
     gateway.submit_record("nullable", 400, stream=None)
     # An outbox sends this `after` for the first row of a trade.
-    gateway.submit_record("nullable", streams=[{"name": "nullable"}], after=None)
+    gateway.submit_record(
+        "nullable", streams=[{"name": "nullable", "may_create": True}], after=None
+    )
 
 
 def test_an_update_waits_only_for_the_record_that_its_after_names(devnet: Devnet) -> None:

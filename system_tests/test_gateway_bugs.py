@@ -193,7 +193,7 @@ def test_the_limit_of_a_page_counts_certificates(devnet: Devnet) -> None:
 
 
 def test_the_limit_of_a_page_of_a_stream_counts_escape_sequences(devnet: Devnet) -> None:
-    fields: Any = {"payload": "\1" * 100_000, "streams": [{"name": "escaped"}]}
+    fields: Any = {"payload": "\1" * 100_000, "streams": [{"name": "escaped", "may_create": True}]}
     with Gateway(devnet) as gateway:
         expected = [gateway.submit_record(f"escaped/{it}", **fields)["position"] for it in range(5)]
         pages = [gateway.read_route("/v1/streams/escaped")]

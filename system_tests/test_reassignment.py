@@ -20,7 +20,7 @@ print(json.dumps([status.writers, vars(status.pending_reassignment)]))
 
 def reassign_new_stream(devnet: Devnet, name: str) -> str:
     """member-0 creates the stream, and a quorum gives it to member-2. Returns its id."""
-    devnet.run_json_command(*SUBMIT, f"--stream={name}")
+    devnet.run_json_command(*SUBMIT, f"--stream={name}", "--expected-version=0")
     stream_id: str = devnet.run_json_command("stream", name)["stream_id"]
     devnet.pass_proposal(f"propose reassign-stream {stream_id} --writers member-2", [0, 1, 2])
     return stream_id

@@ -98,7 +98,7 @@ def test_a_conflict_with_a_rejection_does_not_end_the_file(devnet: Devnet) -> No
 
 
 def test_each_row_behind_a_conflicting_stream_row_has_a_true_result(devnet: Devnet) -> None:
-    original = build_row("K846", "USD 100", stream="K846")
+    original = build_row("K846", "USD 100", stream="K846", may_create=True)
     assert submit_rows(devnet, [original])[0].returncode == 0
     rows = [original | {"payload": "USD 100.00"}, build_row("K846")]
     process, results = submit_rows(devnet, rows)
@@ -185,7 +185,7 @@ def test_a_file_names_a_member_that_its_host_does_not_know_yet(new_devnet: Devne
     with devnet.start_command(".", "run", "--data-directory=new"):
         devnet.pass_proposal("propose add-validator new.toml", [0, 1, 2])
         wait_until(lambda: '"new"' in devnet.run_script("kiravale status --json || true"))
-        rows = [build_row("K849", stream="K849", writers=["member-0", "new"])]
+        rows = [build_row("K849", stream="K849", may_create=True, writers=["member-0", "new"])]
         process, _ = submit_rows(devnet, rows, "--genesis=host/genesis.json")
     assert process.returncode == 0, process.stderr
 
@@ -262,7 +262,7 @@ def test_a_row_with_the_id_of_a_rejection_is_a_conflict_behind_a_failure_too(
 def test_a_competitor_does_not_pass_the_rows_before_a_refused_one(devnet: Devnet) -> None:
     rejected = build_row("race-b", stream="race-rejected", expected_version=7)
     # The first competitor waits for many commits, because the earlier rows alternate their trades.
-    chain = [build_row(f"race-{'xa'[it % 2]}", stream="race-chain") for it in range(40)]
+    chain = [build_row(f"race-{'xa'[it % 2]}", stream="race-chain", may_create=True) for it in range(40)]
     rivals = [build_row(f"race-{it}", stream="race", expected_version=0) for it in "abc"]
     process, results = submit_rows(devnet, [rejected, *chain, *rivals])
     assert process.returncode == 5
@@ -305,7 +305,7 @@ def test_a_refused_row_needs_no_key_of_its_removed_recipient(new_devnet: Devnet)
         )
         refused = build_row(f"{cause} refused", after=failing["request_id"])
         if cause in ("stream", "conflict"):
-            refused = build_row(f"{cause} refused", stream=cause)
+            refused = build_row(f"{cause} refused", stream=cause, may_create=True)
         rows += [failing] * (cause != "earlier rejection")
         rows += [refused, build_row(f"{cause} last", after=refused["request_id"])]
     _, first_results = submit_rows(devnet, rows, *options)
@@ -328,7 +328,7 @@ def test_an_after_that_names_a_conflicting_row_fails_if_either_is_an_update(
     name = f"conflicting {has_streams} {is_same_trade}"
     first, second = (
         build_row(f"{name} {index * (not is_same_trade)}")
-        | ({"stream": f"{name} {index}"} if has_stream else {})
+        | ({"stream": f"{name} {index}", "may_create": True} if has_stream else {})
         for index, has_stream in enumerate(has_streams)
     )
     submit_rows(devnet, [first | {"payload": "other"}])
@@ -435,7 +435,7 @@ def test_an_update_fails_behind_a_conflict_that_arises_during_the_run(
     rows = [first, build_row(gate["trade_id"], after=gate["request_id"])]
     rows += [build_row(gate["trade_id"], "x" * 100_000) for _ in range(10)]
     trade_id = name if is_same_trade else f"{name}-payment"
-    rows += [invoice, build_row(trade_id, stream=name, after=invoice["request_id"])]
+    rows += [invoice, build_row(trade_id, stream=name, may_create=True, after=invoice["request_id"])]
     with ThreadPoolExecutor() as pool:
         run = pool.submit(submit_rows, devnet, rows, f"--timeout-s={TIMEOUT_S}")
         wait_until(lambda: first["request_id"] in read_positions(devnet))
@@ -458,7 +458,7 @@ def test_no_update_builds_on_a_recorded_update_whose_after_is_a_conflict(
     successors = [
         build_row(name),
         build_row(f"{name}-stream", stream=name, expected_version=1),
-        build_row(f"{name}-after", stream=f"{name}-after", after=approval["request_id"]),
+        build_row(f"{name}-after", stream=f"{name}-after", may_create=True, after=approval["request_id"]),
     ]
     gaps = [[build_row(f"{name}-{it}") for it in range(row_distance)] for _ in range(2)]
     rows = [invoice | {"payload": "USD 900"}, *gaps[0], approval, *gaps[1], *successors]

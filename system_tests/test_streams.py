@@ -24,7 +24,7 @@ def test_a_retry_and_a_look_up_return_the_rejection(devnet: Devnet) -> None:
     option = f"--request-id={uuid4()}"
     submit = (*SUBMIT, option, "--stream=retry", "--expected-version=1")
     entry = devnet.run_json_command(*submit, expected_code=REJECTED_CODE)["entry"]
-    devnet.run_json_command(*SUBMIT, "--stream=retry")
+    devnet.run_json_command(*SUBMIT, "--stream=retry", "--expected-version=0")
     devnet.run_script("kiravale export --output a.archive; kiravale audit verify a.archive")
     for command in [submit, ("get", option), ("get", option, "--from=a.archive")]:
         assert devnet.run_json_command(*command, expected_code=REJECTED_CODE)["entry"] == entry
@@ -39,7 +39,7 @@ def test_a_retry_and_a_look_up_return_the_rejection(devnet: Devnet) -> None:
 
 
 def test_a_rejected_row_blocks_only_its_trade_in_either_format(devnet: Devnet) -> None:
-    devnet.run_json_command(*SUBMIT, "--stream=taken")
+    devnet.run_json_command(*SUBMIT, "--stream=taken", "--expected-version=0")
     updates = [
         ("A", "taken", 0),
         ("A", "blocked", 0),

@@ -144,7 +144,7 @@ class Ledger:
         with Client(devnet.read_consortium(), signer) as client:
             records = [Record(EntryKind.PAYMENT_RELEASE, "LC-1", DOCUMENT) for _ in range(10)]
             self.certificate = client.submit_many(records, TIMEOUT_S)[-1]
-            for update in [StreamUpdate("title")] * 2:
+            for update in [StreamUpdate("title", may_create=True)] * 2:
                 client.submit(Record(EntryKind.PAYMENT_RELEASE, "LC-1", b"", streams=[update]))
         position = self.certificate.entry.position
         self.values: dict[str, object] = {

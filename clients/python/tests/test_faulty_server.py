@@ -175,7 +175,7 @@ class Ledger:
         config = ClientConfig(encryption_keys=[EncryptionKey.read_key_file(key_path)])
         with Client(self.consortium, signer, config) as client:
             for index in range(4):
-                streams, payload = [StreamUpdate("title")], b"part %d" % index
+                streams, payload = [StreamUpdate("title", may_create=True)], b"part %d" % index
                 kind = EntryKind.PAYMENT_RELEASE
                 record = Record(kind, "LC-1", payload, streams=streams, recipients=[])
                 entry = client.submit(record, TIMEOUT_S).entry

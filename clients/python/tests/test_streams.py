@@ -87,6 +87,21 @@ def test_an_invalid_update_is_refused(
         client.submit(build_record(StreamUpdate(*fields)))
 
 
+def test_only_version_0_or_may_create_creates_a_stream(devnet: Devnet) -> None:
+    with devnet.open_client() as client:
+        with pytest.raises(StreamRejectedError, match="does not exist; check its name"):
+            client.submit(build_record(StreamUpdate("K1046", writers=["member-1"])))
+        for update in [StreamUpdate("K1046", may_create=True)] * 2 + [StreamUpdate("K1046")]:
+            certificate = client.submit(build_record(update))
+            [signed] = certificate.entry.request.envelope.streams
+            assert signed.may_create == update.may_create
+            assert decode_binary(type(certificate), encode_binary(certificate)) == certificate
+        status = client.get_stream("K1046")
+        assert status.version == 3
+        with pytest.raises(FormatError, match="is the id of a stream"):
+            client.get_stream(status.stream_id.hex())
+
+
 def test_evidence_with_an_outcome_survives_its_binary_form() -> None:
     path = REPOSITORY / "test-vectors/valid/stream-evidence-omitted-record.json"
     evidence = read_json_file(Evidence, path)
@@ -99,7 +114,7 @@ def test_a_subscription_selects_the_streams_of_a_member(devnet: Devnet) -> None:
     for holder, next_holder in itertools.pairwise(holders):
         with devnet.open_client(holder.replace("member", "client")) as client:
             entries.append(
-                client.submit(build_record(StreamUpdate("title", None, [next_holder]))).entry
+                client.submit(build_record(StreamUpdate("title", None, [next_holder], may_create=True))).entry
             )
             end = client.submit(build_record()).entry.position
     received: list[Entry] = []
@@ -137,7 +152,7 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
 
 def test_appends_keep_the_order_of_their_batch(devnet: Devnet) -> None:
     with devnet.open_client() as client:
-        certificates = client.submit_many(build_record(StreamUpdate("appends")) for _ in range(200))
+        certificates = client.submit_many(build_record(StreamUpdate("appends", may_create=True)) for _ in range(200))
     positions = [it.entry.position for it in certificates]
     assert positions == sorted(set(positions))
 
@@ -281,8 +296,8 @@ def test_a_batch_of_waiting_records_does_not_block_their_predecessor(
             await asyncio.wait_for(asyncio.gather(*calls), 60)
 
     prefix = f"waiting {route} {has_streams}"
-    source = build_record(StreamUpdate(f"{prefix} {0 if route == 'shared stream' else 'source'}"))
-    updates = [[StreamUpdate(f"{prefix} {it}")] if has_streams else [] for it in range(100)]
+    source = build_record(StreamUpdate(f"{prefix} {0 if route == 'shared stream' else 'source'}", may_create=True))
+    updates = [[StreamUpdate(f"{prefix} {it}", may_create=True)] if has_streams else [] for it in range(100)]
     records = [replace(build_record(*it), after=source.request_id) for it in updates]
     later_records = [source]
     if route == "last":
@@ -523,7 +538,7 @@ def test_a_stalled_batch_with_an_after_does_not_queue_all_its_records(devnet: De
             await client.submit(source)
             batch = asyncio.ensure_future(client.submit_many(records))
             await asyncio.sleep(2)
-            independent = client.submit(build_record(StreamUpdate("independent")))
+            independent = client.submit(build_record(StreamUpdate("independent", may_create=True)))
             await asyncio.sleep(0.5)
             is_resumed.set()
             position = (await independent).entry.position

@@ -152,8 +152,9 @@ class ApplicationChecker:
         return None if plaintext is None else plaintext.decode()
 
     def resolve_update(
-        self, name: str, expected_version: int | None = None, writers: list[str] | str | None = None
+        self, name: str, expected_version: int | None = None, writers: list[str] | str | None = None, may_create: bool = False
     ) -> Json:
+        """Return the content of an update, which excludes `may_create`."""
         owner, local_name = name[1:].split("/", 1) if name.startswith("@") else (None, name)
         next_writers = (
             {"members": [self.history.member_ids[it] for it in writers]}

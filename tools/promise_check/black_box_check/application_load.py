@@ -286,6 +286,7 @@ class CommandInterface:
                 update["name"],
                 "--expected-version",
                 version,
+                f"--may-create={update.get('may_create', False)}".lower(),
                 "--writers",
                 format_writers(update["writers"]),
             ]
@@ -610,7 +611,7 @@ async def run_pipeline() -> None:
     for previous, record in itertools.pairwise(records) if uses_after else ():
         record["after"] = previous["request_id"]
     for record in records:
-        record["streams"] += [build_update(other_name)] * (random.random() < 0.2)
+        record["streams"] += [build_update(other_name) | {"may_create": True}] * (random.random() < 0.2)
     record_event(
         "pipeline",
         time.time(),

@@ -176,10 +176,11 @@ def encode_writers(writers: Json | str) -> bytes:
 
 
 def encode_stream_update(update: Json) -> bytes:
+    version = encode_option(update.get("expected_version"), encode_u64)
     return (
         encode_option(update.get("owner"), encode_u16)
         + decode_hex(update["name_key"])
-        + encode_option(update.get("expected_version"), encode_u64)
+        + (b"\2" if update.get("may_create") else version)
         + encode_option(update.get("next_writers"), encode_writers)
         + encode_option(update.get("name_proof"), decode_hex)
     )

@@ -34,7 +34,7 @@ class Registry:
         self.proposals: dict[bytes, tuple[Decoder, set[str]]] = {}
         self.position = 0
         self.protocol = self.approved_protocol = FIRST_PROTOCOL
-        self.reassignment_protocols: dict[int, int] = {}  # By position.
+        self.protocol_starts = {FIRST_PROTOCOL: 0}  # The first position of each protocol.
         self.staged_protocols: dict[str, int | None] = {}
         self.quota_changes: dict[
             int, tuple[str | None, int, int]
@@ -128,7 +128,6 @@ class Registry:
                     decoder.read_option(decoder.read_integer),
                     decoder.read_writers(),
                 )
-                self.reassignment_protocols[self.position] = self.protocol
             case Action.REGISTER_ENCRYPTION_KEY:
                 self.encryption_keys.setdefault(name, []).append(
                     (self.position, decoder.read_hex())
@@ -372,6 +371,7 @@ def check_entries(history: History, report: Report) -> Registry:
                 registry.apply_set_change(validators),
                 f"{name} names an unapproved set",
             )
+            registry.protocol_starts.setdefault(registry.protocol, entry["position"] + 1)
         elif kind == "handover":
             require(
                 "justified_handover",

@@ -45,6 +45,7 @@ class StreamModel:
         )  # Position, version and writers.
         self._grants: dict[str, Json | str] = {}
         for position, entry in enumerate(history.entries):
+            protocol = max(it for it, start in registry.protocol_starts.items() if start <= position)
             if reassignment := registry.reassignments.get(position):
                 stream_id, version, writers = reassignment
                 state = self.states[stream_id][-1]
@@ -52,19 +53,20 @@ class StreamModel:
                 if is_effective:
                     self._grants[stream_id] = writers
                     self.reassignments[stream_id].append((position, state.version, writers))
-                if registry.reassignment_protocols[position] >= 5:
+                if protocol >= 5:
                     report.require_condition(
                         "reassignment_takes_effect",
                         is_effective,
                         f"position {position} reassigns {state} with {reassignment}",
                     )
             if history.envelopes[position].get("streams"):
-                self._replay_entry(position, entry["request"])
+                self._replay_entry(position, entry["request"], protocol)
 
-    def _find_failure(self, stream_id: str, update: Json, member: int) -> str | None:
+    def _find_failure(self, stream_id: str, update: Json, member: int, protocol: int) -> str | None:
         state, next_writers = self.states[stream_id][-1], update.get("next_writers")
         writers = state.writers or {"members": [member]}
-        if update.get("expected_version") not in (None, state.version):
+        version, may_create = update.get("expected_version"), update.get("may_create", protocol < 6)
+        if version not in (None, state.version) or not (state.version or version == 0 or may_create):
             return "version"
         if granted := self._grants.get(stream_id):
             self.report.statistics["updates of reassigned streams"] += 1
@@ -81,7 +83,7 @@ class StreamModel:
             return "writer"
         return "owner" if not state.version and update.get("owner") not in (None, member) else None
 
-    def _replay_entry(self, position: int, request: Json) -> None:
+    def _replay_entry(self, position: int, request: Json, protocol: int) -> None:
         member = self.history.member_ids[formats.get_request_key(request["envelope"])[0]]
         updates = {
             formats.compute_stream_id(self.history.ledger_id, it): it
@@ -90,7 +92,7 @@ class StreamModel:
         expected: Json = {"applied": {"writer": member, "updates": []}}
         for index, (stream_id, update) in enumerate(updates.items()):
             state = self.states[stream_id][-1]
-            if reason := self._find_failure(stream_id, update, member):
+            if reason := self._find_failure(stream_id, update, member, protocol):
                 cause = {"update_index": index, "reason": reason, "version": state.version}
                 expected = {
                     "cause": cause

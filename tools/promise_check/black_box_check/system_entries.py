@@ -170,8 +170,10 @@ class Decoder:
 
     def read_stream_update(self) -> Json:
         update: Json = {"owner": self.read_option(self.read_member_id), "name_key": self.read_hex()}
+        version_tag = self.read_integer(1)
+        update |= {"may_create": True} if version_tag == 2 else {}
         update |= {
-            "expected_version": self.read_option(self.read_integer),
+            "expected_version": self.read_integer() if version_tag == 1 else None,
             "next_writers": self.read_option(self.read_writers),
         }
         return update | {"name_proof": self.read_option(lambda: self.read_hex(64))}

@@ -28,7 +28,6 @@ from kiravale.encoding import (
     check_json_type,
     decode_enum,
     decode_utf8,
-    encode_binary,
     encode_utf8,
     get_codec,
 )

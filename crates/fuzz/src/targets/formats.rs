@@ -36,7 +36,9 @@ impl Target for RequestTarget {
         let after = Some(RequestId([1; 16]));
         let dependent = RequestContent { after, ..TestConsortium::build_content(2, b"") };
         let updates = [
-            StreamUpdate::new("invoice").with_writers(Writers::from_names(["member-1"])),
+            StreamUpdate::new("invoice")
+                .with_may_create()
+                .with_writers(Writers::from_names(["member-1"])),
             StreamUpdate::new("@member-0/payment").with_expected_version(0),
         ];
         let (pending, writer) = (CONSORTIUM.sign_updates(0, &dependent, &updates), MemberId(0));

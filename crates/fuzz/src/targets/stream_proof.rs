@@ -18,7 +18,8 @@ impl StreamProofTarget {
     pub fn new() -> Self {
         let (name, writer, committee) = ("title", MemberId(0), &CONSORTIUM.committee);
         let content = TestConsortium::build_content(1, b"issued");
-        let request = CONSORTIUM.sign_updates(0, &content, &[StreamUpdate::new(name)]);
+        let request =
+            CONSORTIUM.sign_updates(0, &content, &[StreamUpdate::new(name).with_may_create()]);
         let updates = request.iter_updates().flat_map(|it| it.check_conditions(writer, None));
         let outcome = StreamOutcome::Applied(AppliedUpdates { writer, updates: updates.collect() });
         let record = CONSORTIUM.certify_single_entry(Height(1), request.with_outcome(&outcome));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex};
+use kiravale_ledger::{BlockBuilder, LedgerBlock, MemoryIndex, SkipReason};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::encrypted_payload::{HEADER_BYTES, PREFIX, SLOT_BYTES, TAG_BYTES};
 use kiravale_types::evidence::Offense;
@@ -12,7 +12,9 @@ use kiravale_types::governance::{
     KeyHolder, PROTOCOL_VERSION, Proposal, ProvenKey, RegistryView, ValidatorKeys,
 };
 use kiravale_types::quota::Quota;
-use kiravale_types::stream::{StreamGrant, StreamKey, StreamUpdate, WriterSet, Writers};
+use kiravale_types::stream::{
+    StreamCondition, StreamGrant, StreamKey, StreamUpdate, WriterSet, Writers,
+};
 use kiravale_types::{
     Addresses, BlockDraft, Digest, EntryKind, Epoch, MemberId, Position, Registry, Request,
     RequestContent, SecretKey, StreamVersion, Timestamp, ValidatorIndex, Vote, VoteKind,
@@ -88,11 +90,9 @@ impl Chain {
     fn sign_claim(&self, member: usize) -> Request {
         let writers = Writers::from_names([format!("member-{member}")]);
         let content = TestConsortium::build_content(self.get_height(), b"claimed");
-        CONSORTIUM.sign_updates(
-            member,
-            &content,
-            &[StreamUpdate::new("title").with_writers(writers)],
-        )
+        let may_create = self.builder.get_chain_state().get_child_protocol() >= 6;
+        let update = StreamUpdate { may_create, ..StreamUpdate::new("title") };
+        CONSORTIUM.sign_updates(member, &content, &[update.with_writers(writers)])
     }
 
     /// Returns whether [`Chain::sign_claim`] becomes a record.
@@ -127,6 +127,37 @@ fn a_ledger_keeps_the_protocol_of_its_first_block() {
         assert_eq!(state.get_child_protocol(), protocol);
         assert_eq!(state.get_child_rules().get_protocol(), protocol);
         assert_eq!(block.block.inputs.find_protocol(block.get_header()), Some(protocol));
+    }
+}
+
+#[test]
+fn from_protocol_6_only_version_0_or_may_create_creates_a_stream() {
+    for (protocol, name) in PROTOCOLS.into_iter().flat_map(|it| [(it, "a"), (it, "@member-0/a")]) {
+        let (mut chain, append) = (Chain::new(protocol), StreamUpdate::new(name));
+        let [creation, optional_creation] =
+            ["b", "c"].map(|it| StreamUpdate::new(name.to_owned() + it));
+        let updates = [
+            vec![append.clone()],
+            vec![creation.clone().with_expected_version(0)],
+            vec![creation.clone()],
+            vec![creation, StreamUpdate::new("mistyped")],
+            vec![optional_creation.clone().with_may_create()],
+            vec![optional_creation.with_may_create()],
+        ];
+        let requests = (1..).zip(&updates).map(|(number, updates)| {
+            CONSORTIUM.sign_updates(0, &TestConsortium::build_content(number, b""), updates)
+        });
+        let block = chain.commit_requests(&Vec::from_iter(requests));
+        let outcomes = block.entries.iter().map(|it| Some((it.get_rejection()?).reason));
+        let skip_reasons = Vec::from_iter(block.skipped.iter().map(|it| it.reason));
+        if protocol >= 6 {
+            let rejected = Some(StreamCondition::Version);
+            assert_eq!(Vec::from_iter(outcomes), [rejected, None, None, rejected, None, None]);
+            assert_eq!(skip_reasons, []);
+        } else {
+            assert_eq!(Vec::from_iter(outcomes), [None; 4]);
+            assert_eq!(skip_reasons, [SkipReason::EarlyMayCreate; 2]);
+        }
     }
 }
 

@@ -54,6 +54,7 @@ impl Model {
             let version = self.streams.get(&update.name).map_or(0, |stream| stream.0);
             update.expected_version =
                 [None, None, Some(version), Some(version), Some(1)][random.random_range(0..5)];
+            update.may_create = random.random_bool(0.7);
             update.writers = match random.random_range(0..12) {
                 0 => Some(Writers::Nobody),
                 1..5 => Some(Writers::Anyone),
@@ -74,6 +75,9 @@ impl Model {
             return Some(StreamCondition::Version);
         }
         let Some((.., writers)) = stream else {
+            if update.expected_version.is_none() && !update.may_create {
+                return Some(StreamCondition::Version);
+            }
             let is_foreign = update.name.starts_with('@') && member != "member-0";
             return is_foreign.then_some(StreamCondition::Owner);
         };
@@ -190,7 +194,8 @@ fn many_streams_cause_a_checkpoint_in_commits_and_in_a_rebuild() {
     let mut test = TestLedger::with_options(0, build_options(70_000));
     let sign_request = |number: u128| {
         let names = (0..8).map(|index| format!("{number}-{index}"));
-        let mut updates = Vec::from_iter(names.map(StreamUpdate::new));
+        let mut updates =
+            Vec::from_iter(names.map(|name| StreamUpdate::new(name).with_may_create()));
         updates.sort_by_key(|update| resolve_name(&update.name).get_id());
         sign_updates(0, number, &updates)
     };
@@ -263,7 +268,7 @@ fn a_rejection_is_final_and_satisfies_no_after_or_link() {
         CONSORTIUM.sign_request(0, &content).add_hint(id)
     };
     let afters = [id, rejected.compute_link(), RequestId::new_rejection_link()];
-    let creation = sign_updates(0, 3, &[StreamUpdate::new("invoice")]);
+    let creation = sign_updates(0, 3, &[StreamUpdate::new("invoice").with_may_create()]);
     let requests =
         [&[rejected.clone(), creation, rejected], &afters.map(sign_successor)[..]].concat();
     let mut test = TestLedger::new(0);
@@ -290,7 +295,7 @@ fn each_lane_wins_half_of_its_races_against_any_other() {
     for number in 0..12 {
         let mut draft = build_draft(&test.ledger.get_chain_state(), &[]);
         let header = draft.batches[0].to_statement().body.header;
-        let update = [StreamUpdate::new(number.to_string())];
+        let update = [StreamUpdate::new(number.to_string()).with_may_create()];
         let requests = [0, 1, 2].map(|index| sign_updates(index, number, &update));
         draft.batches = Vec::from_iter((0..3).map(|index| {
             let header = BatchHeader { owner: MemberId(index as u16), ..header };
@@ -339,8 +344,10 @@ fn attempt_updates_after_grant(expected_version: Option<StreamVersion>) -> Vec<b
     let sign_entry = |index: usize, entry| {
         CONSORTIUM.sign_governance_entry(&CONSORTIUM.governance_keys[index], 0, entry)
     };
-    let (append, claim) =
-        ([StreamUpdate::new("title")], [StreamUpdate::new("title").with_writers(writers)]);
+    let (append, claim) = (
+        [StreamUpdate::new("title").with_may_create()],
+        [StreamUpdate::new("title").with_writers(writers)],
+    );
     let (mut test, proposal) = (TestLedger::new(0), GovernanceEntry::Propose(action));
     let requests = [
         sign_entry(0, &proposal),

@@ -30,14 +30,14 @@ pub struct EnvelopeUpdate {
     pub name_key: PublicKey,
     /// The version that the stream must have. A stream that does not exist has version 0.
     pub expected_version: Option<StreamVersion>,
-    /// Lets an update without `expected_version` create the stream. It needs protocol 6 (G8).
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_create: bool,
     /// The writers after the update. Without it they stay, and a new stream's writer is its creator.
     pub next_writers: Option<WriterSet>,
     /// The signature by `name_key` of the request's key. It keeps a member that sees the request in a
     /// lane from creating the stream first.
     pub name_proof: Option<Signature>,
+    /// Lets an update without `expected_version` create the stream. It needs protocol 6 (G8).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_create: bool,
 }
 
 impl StreamId {

@@ -29,7 +29,9 @@ fn sign_envelope(client_index: usize, envelope: &Envelope) -> Result<Request, Re
 
 /// Returns a submission that creates two streams, its record and its rejection.
 fn build_outcomes() -> [Request; 3] {
-    let request = sign_updates(0, &["invoice", "@member-0/payment"].map(StreamUpdate::new));
+    let updates =
+        ["invoice", "@member-0/payment"].map(|it| StreamUpdate::new(it).with_may_create());
+    let request = sign_updates(0, &updates);
     let updates = request.iter_updates().map(|it| it.check_conditions(MemberId(0), None).unwrap());
     let applied = AppliedUpdates { writer: MemberId(0), updates: updates.collect() };
     let record = request.with_outcome(&StreamOutcome::Applied(applied));
@@ -50,6 +52,23 @@ fn every_outcome_survives_each_encoding_and_verifies() {
         for length in 0..request.as_bytes().len() {
             Request::parse(request.as_bytes().slice(..length)).unwrap_err();
         }
+    }
+}
+
+#[test]
+fn may_create_is_signed_and_excludes_an_expected_version() {
+    let append = StreamUpdate::new("@member-0/payment");
+    for update in [append.clone(), append.with_expected_version(1)] {
+        let request = sign_updates(0, &[update.clone()]);
+        let mut envelope = request.to_envelope();
+        envelope.streams[0].may_create = true;
+        let result = Request::assemble(&envelope, &request.get_signature(), b"payload")
+            .and_then(|it| it.verify(CONSORTIUM.committee.get_ledger_id()));
+        let expected = match update.expected_version {
+            None => RequestError::Signature,
+            Some(_) => RequestError::Field("streams"),
+        };
+        assert_eq!(result, Err(expected));
     }
 }
 

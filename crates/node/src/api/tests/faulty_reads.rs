@@ -32,7 +32,8 @@ async fn start_with_stream(tampering: Tampering) -> (Cluster, Vec<CommitCertific
     let (cluster, mut records) = (Cluster::start().await, Vec::new());
     let writer = cluster.create_client(1);
     for _ in 0..5 {
-        let record = build_record(&[]).with_stream(kiravale_client::StreamUpdate::new("title"));
+        let record = build_record(&[])
+            .with_stream(kiravale_client::StreamUpdate::new("title").with_may_create());
         records.push(wait_for(writer.submit(record)).await.unwrap());
     }
     wait_for(writer.submit(Record::new(EntryKind::PaymentRelease, "other", ""))).await.unwrap();

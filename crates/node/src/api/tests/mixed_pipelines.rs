@@ -30,7 +30,7 @@ struct Pipeline {
 }
 
 fn build_append(name: &str) -> Record {
-    let update = StreamUpdate::new(name).with_writers(Writers::Anyone);
+    let update = StreamUpdate::new(name).with_may_create().with_writers(Writers::Anyone);
     Record::new(EntryKind::PaymentRelease, name, "update").with_stream(update)
 }
 

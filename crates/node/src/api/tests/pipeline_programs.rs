@@ -103,7 +103,7 @@ impl Signer for UnreliableSigner {
 }
 
 fn build_update(name: &str, expected_version: Option<u64>, payload: String) -> Record {
-    let update = StreamUpdate { expected_version, ..StreamUpdate::new(name) };
+    let update = StreamUpdate { expected_version, ..StreamUpdate::new(name).with_may_create() };
     Record::new(EntryKind::PaymentRelease, name, payload).with_stream(update)
 }
 

@@ -38,7 +38,7 @@ fn create_ordered_client(cluster: &Cluster) -> Client {
 }
 
 async fn create_rival_stream(cluster: &Cluster, name: &str) {
-    let creation = StreamUpdate::new(name).with_writers(Writers::Anyone);
+    let creation = StreamUpdate::new(name).with_may_create().with_writers(Writers::Anyone);
     let record = build_record(&[]).with_stream(creation);
     wait_for(cluster.create_client(1).submit(record)).await.unwrap();
 }
@@ -274,7 +274,7 @@ async fn a_pipeline_is_sent_without_waiting_for_any_outcome() {
 }
 
 fn build_append(name: &str) -> Record {
-    build_record(&[]).with_stream(StreamUpdate::new(name))
+    build_record(&[]).with_stream(StreamUpdate::new(name).with_may_create())
 }
 
 #[tokio::test]
@@ -394,7 +394,7 @@ async fn an_isolated_update_needs_an_after_that_updates_its_stream() {
 async fn an_older_update_is_no_source_of_a_version() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client(0);
-    let creation = StreamUpdate::new("title").with_expected_version(0);
+    let creation = StreamUpdate::new("title").with_may_create().with_expected_version(0);
     let creation = build_record(&[]).with_stream(creation.with_writers(Writers::Anyone));
     wait_for(client.submit(creation.clone())).await.unwrap();
     wait_for(cluster.create_client(1).submit(build_append("title"))).await.unwrap();
@@ -514,13 +514,14 @@ async fn the_retry_of_a_cancelled_pipeline_is_recorded() {
 async fn a_repeated_update_does_not_pass_the_rejected_append_before_it() {
     let cluster = Cluster::start().await;
     let (client, document) = (cluster.create_client(0), build_record(&[]));
-    let creation =
-        StreamUpdate::new("title").with_writers(Writers::from_names(["member-1", "member-0"]));
+    let creation = StreamUpdate::new("title")
+        .with_may_create()
+        .with_writers(Writers::from_names(["member-1", "member-0"]));
     wait_for(cluster.create_client(1).submit(build_record(&[]).with_stream(creation)))
         .await
         .unwrap();
-    let append =
-        build_record(&[]).with_stream(StreamUpdate::new("title").with_writers(Writers::Anyone));
+    let append = build_record(&[])
+        .with_stream(StreamUpdate::new("title").with_may_create().with_writers(Writers::Anyone));
     let update = build_record(&[("title", 1)]).with_after(document.request_id);
     for _ in 0..2 {
         let outcomes =

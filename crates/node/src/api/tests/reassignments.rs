@@ -14,7 +14,7 @@ fn build_writers(member: usize) -> Writers {
 }
 
 async fn claim_title(cluster: &Cluster, member: usize) {
-    let update = StreamUpdate::new("title").with_writers(build_writers(member));
+    let update = StreamUpdate::new("title").with_may_create().with_writers(build_writers(member));
     let record = Record::new(EntryKind::ShipmentHandoff, "LC-1", "claimed").with_stream(update);
     wait_for(cluster.create_client(member).submit(record)).await.unwrap();
 }

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use kiravale_client::{Client, ClientConfig, Error, Record, StreamUpdate, Writers};
 use kiravale_types::encoding::{format_json, parse_strict_json};
 use kiravale_types::fixtures::TestConsortium;
-use kiravale_types::stream::{StreamCondition, StreamProof};
+use kiravale_types::stream::{StreamCondition, StreamError, StreamProof};
 use kiravale_types::{CommitCertificate, EntryKind, MemberId, Position, ValidatorIndex};
 
 use super::cluster::{Cluster, build_config, wait_for, wait_until};
@@ -38,6 +38,29 @@ fn get_rejection(result: Result<impl std::fmt::Debug, Error>) -> CommitCertifica
         Err(Error::StreamRejected(certificate)) => *certificate,
         result => panic!("expected a rejection, got {result:?}"),
     }
+}
+
+#[tokio::test]
+async fn a_mistyped_name_or_an_id_creates_no_stream_and_may_create_is_no_content() {
+    let cluster = Cluster::start().await;
+    let (client, name) = (cluster.create_client(0), "@member-0/BL-7731");
+    let creation = build_record(&[]).with_stream(StreamUpdate::new(name).with_may_create());
+    let original = wait_for(client.submit(creation.clone())).await.unwrap();
+    let id = wait_for(client.get_stream(name)).await.unwrap().id;
+    for other_name in ["BL-7731", "@member-0/BL-7713", "@member-0/bl-7731", &id.to_string()] {
+        let transfer = StreamUpdate::new(other_name).with_writers(Writers::Anyone);
+        let result = wait_for(client.submit(build_record(&[]).with_stream(transfer))).await;
+        let rejection = get_rejection(result).entry.request.get_rejection().unwrap();
+        assert!(rejection.to_string().starts_with("the stream does not exist"), "{rejection}");
+    }
+    let read = wait_for(client.get_stream(&id.to_string())).await;
+    assert!(matches!(read, Err(Error::Stream(StreamError::IdAsName(it))) if it == id), "{read:?}");
+    assert_eq!(wait_for(client.get_stream(&"0".repeat(64))).await.unwrap().version, 0);
+
+    let retry = Record { streams: vec![StreamUpdate::new(name)], ..creation };
+    assert_eq!(wait_for(client.submit(retry)).await.unwrap().entry, original.entry);
+    wait_for(client.submit(build_record(&[]).with_stream(StreamUpdate::new(name)))).await.unwrap();
+    assert_eq!(wait_for(client.get_stream(name)).await.unwrap().version, 2);
 }
 
 #[tokio::test]
@@ -105,7 +128,7 @@ async fn pipelined_updates_keep_their_order_across_streams_and_a_second_client()
 #[tokio::test]
 async fn a_pipelined_update_never_applies_to_the_version_of_a_rival() {
     let cluster = Cluster::start().await;
-    let creation = StreamUpdate::new("title").with_writers(Writers::Anyone);
+    let creation = StreamUpdate::new("title").with_may_create().with_writers(Writers::Anyone);
     wait_for(cluster.create_client(1).submit(build_record(&[]).with_stream(creation)))
         .await
         .unwrap();
@@ -184,8 +207,8 @@ async fn an_omitted_version_is_returned_and_becomes_evidence() {
 #[tokio::test]
 async fn the_successor_of_a_conflict_or_of_a_rejected_row_is_never_recorded() {
     let cluster = Cluster::start().await;
-    let creation =
-        build_record(&[]).with_stream(StreamUpdate::new("title").with_writers(Writers::Anyone));
+    let creation = build_record(&[])
+        .with_stream(StreamUpdate::new("title").with_may_create().with_writers(Writers::Anyone));
     wait_for(cluster.create_client(1).submit(creation)).await.unwrap();
     let (client, plain) = (cluster.create_client(0), build_record(&[]));
     wait_for(client.submit(plain.clone())).await.unwrap();
@@ -309,7 +332,7 @@ async fn a_second_pipeline_behind_a_pending_one_never_applies_to_the_version_of_
 async fn failover_finds_the_record_and_the_rejection_of_large_updates() {
     let cluster = Cluster::start().await;
     let client = cluster.create_client_without_timeout(0);
-    let updates = [StreamUpdate::new("title").with_expected_version(0)];
+    let updates = [StreamUpdate::new("title").with_may_create().with_expected_version(0)];
     let requests = [1, 2].map(|number| {
         cluster.fixture.sign_updates(
             0,
