@@ -228,7 +228,13 @@ def test_a_faulty_validator_cannot_substitute_a_key(guide: Devnet) -> None:
 
 
 def test_no_faulty_payload_stops_a_reader(guide: Devnet, tmp_path: Path) -> None:
-    submit = ("submit", "--kind=payment_release", "--trade-id=faulty", "--stream=faulty", "--may-create")
+    submit = (
+        "submit",
+        "--kind=payment_release",
+        "--trade-id=faulty",
+        "--stream=faulty",
+        "--may-create",
+    )
     copy = get_payload(guide.run_json_command(*SUBMIT, f"--payload={PLAINTEXT}", *ENCRYPTION))
     start = len(export_rows(guide))
     for payload in [copy, copy[:-1], b"KVCRYPT\1 is our product"]:

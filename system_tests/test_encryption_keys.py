@@ -1,6 +1,5 @@
 """Which keys open a record: docs/confidentiality.md, and the runbook for a stolen key."""
 
-import base64
 import json
 import re
 import struct
@@ -183,30 +182,6 @@ def test_the_senders_name_is_ambiguous_if_an_auditor_has_it(new_devnet: Devnet) 
     assert "both a member and" in devnet.run_failing_command(*command, "--recipients=member-0")
     position = get_position(devnet.run_json_command(*command))
     assert devnet.run_json_command("get", position, reader_key)["plaintext"] == "x"
-
-
-def test_another_plaintext_under_a_rejected_id_is_a_conflict(new_devnet: Devnet) -> None:
-    devnet = new_devnet
-    # Two contents have the same tag once in 1,024 cases, so the key and the ids are fixed.
-    key = base64.b64encode(bytes.fromhex("302e020100300506032b656e04220420") + bytes(range(32)))
-    devnet.run_script(f"base64 -d <<< {key.decode()} | openssl pkey -inform DER -out fixed.pem")
-    governance_key = f"--key={devnet.get_governance_key(0)}"
-    devnet.run_json_command("governance", governance_key, "register-encryption-key", "fixed.pem")
-    for member in [1, 2]:
-        register_key(devnet, member)
-    update = {"recipients": ["member-1"], "streams": [{"name": "once", "expected_version": 0}]}
-    changes: list[dict[str, Any]] = [{}, {"payload": "other"}, {"recipients": ["member-2"]}, {}]
-
-    def list_errors(gateway: Gateway) -> list[str]:
-        return [gateway.submit_record("loser", 409, **update | it)["error"] for it in changes]
-
-    with Gateway(devnet, "--encryption-key=fixed.pem") as gateway:
-        gateway.submit_record("winner", 200, **update)
-        errors = list_errors(gateway)
-    assert errors == ["stream_rejected", *["conflict_with_rejection"] * 2, "stream_rejected"]
-    register_key(devnet, 1)
-    with Gateway(devnet, "--encryption-key=fixed.pem") as gateway:
-        assert list_errors(gateway) == errors
 
 
 def test_a_copy_that_arrives_after_a_replacement_is_not_recorded(new_devnet: Devnet) -> None:

@@ -135,7 +135,7 @@ def generate_scenario(random: Random, name: str) -> tuple[list[Row], list[Row]]:
             row = replace(row, after=random.choice(candidates).request_id)
         if random.random() < fault_rate:
             copy = replace(row, after=None)
-            # An encrypted rejection has a tag of 10 bits, so other content has another length.
+            # An encrypted rejection keeps only its length, so other content has another length.
             other = replace(copy, text="other content")
             plain = replace(other, stream=None, expected_version=None)
             earlier_rows.append(

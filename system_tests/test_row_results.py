@@ -262,7 +262,9 @@ def test_a_row_with_the_id_of_a_rejection_is_a_conflict_behind_a_failure_too(
 def test_a_competitor_does_not_pass_the_rows_before_a_refused_one(devnet: Devnet) -> None:
     rejected = build_row("race-b", stream="race-rejected", expected_version=7)
     # The first competitor waits for many commits, because the earlier rows alternate their trades.
-    chain = [build_row(f"race-{'xa'[it % 2]}", stream="race-chain", may_create=True) for it in range(40)]
+    chain = [
+        build_row(f"race-{'xa'[it % 2]}", stream="race-chain", may_create=True) for it in range(40)
+    ]
     rivals = [build_row(f"race-{it}", stream="race", expected_version=0) for it in "abc"]
     process, results = submit_rows(devnet, [rejected, *chain, *rivals])
     assert process.returncode == 5
@@ -435,7 +437,10 @@ def test_an_update_fails_behind_a_conflict_that_arises_during_the_run(
     rows = [first, build_row(gate["trade_id"], after=gate["request_id"])]
     rows += [build_row(gate["trade_id"], "x" * 100_000) for _ in range(10)]
     trade_id = name if is_same_trade else f"{name}-payment"
-    rows += [invoice, build_row(trade_id, stream=name, may_create=True, after=invoice["request_id"])]
+    rows += [
+        invoice,
+        build_row(trade_id, stream=name, may_create=True, after=invoice["request_id"]),
+    ]
     with ThreadPoolExecutor() as pool:
         run = pool.submit(submit_rows, devnet, rows, f"--timeout-s={TIMEOUT_S}")
         wait_until(lambda: first["request_id"] in read_positions(devnet))
@@ -458,7 +463,9 @@ def test_no_update_builds_on_a_recorded_update_whose_after_is_a_conflict(
     successors = [
         build_row(name),
         build_row(f"{name}-stream", stream=name, expected_version=1),
-        build_row(f"{name}-after", stream=f"{name}-after", may_create=True, after=approval["request_id"]),
+        build_row(
+            f"{name}-after", stream=f"{name}-after", may_create=True, after=approval["request_id"]
+        ),
     ]
     gaps = [[build_row(f"{name}-{it}") for it in range(row_distance)] for _ in range(2)]
     rows = [invoice | {"payload": "USD 900"}, *gaps[0], approval, *gaps[1], *successors]

@@ -140,6 +140,8 @@ def test_concurrent_retries_get_one_outcome(ledger: Devnet, is_ordered: bool) ->
             for client in clients:
                 with pytest.raises(StreamRejectedError):
                     await client.submit(rejected)
+            with pytest.raises(StreamRejectedError, match="content was not compared"):
+                await first.submit(replace(rejected, payload=b"soon"))
 
     asyncio.run(submit_records())
     with open_client(ledger, 1, reader_key) as reader:

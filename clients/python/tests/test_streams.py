@@ -114,7 +114,9 @@ def test_a_subscription_selects_the_streams_of_a_member(devnet: Devnet) -> None:
     for holder, next_holder in itertools.pairwise(holders):
         with devnet.open_client(holder.replace("member", "client")) as client:
             entries.append(
-                client.submit(build_record(StreamUpdate("title", None, [next_holder], may_create=True))).entry
+                client.submit(
+                    build_record(StreamUpdate("title", None, [next_holder], may_create=True))
+                ).entry
             )
             end = client.submit(build_record()).entry.position
     received: list[Entry] = []
@@ -152,7 +154,9 @@ def test_updates_keep_the_order_of_their_calls_in_any_order_of_awaiting(devnet: 
 
 def test_appends_keep_the_order_of_their_batch(devnet: Devnet) -> None:
     with devnet.open_client() as client:
-        certificates = client.submit_many(build_record(StreamUpdate("appends", may_create=True)) for _ in range(200))
+        certificates = client.submit_many(
+            build_record(StreamUpdate("appends", may_create=True)) for _ in range(200)
+        )
     positions = [it.entry.position for it in certificates]
     assert positions == sorted(set(positions))
 
@@ -296,8 +300,13 @@ def test_a_batch_of_waiting_records_does_not_block_their_predecessor(
             await asyncio.wait_for(asyncio.gather(*calls), 60)
 
     prefix = f"waiting {route} {has_streams}"
-    source = build_record(StreamUpdate(f"{prefix} {0 if route == 'shared stream' else 'source'}", may_create=True))
-    updates = [[StreamUpdate(f"{prefix} {it}", may_create=True)] if has_streams else [] for it in range(100)]
+    source = build_record(
+        StreamUpdate(f"{prefix} {0 if route == 'shared stream' else 'source'}", may_create=True)
+    )
+    updates = [
+        [StreamUpdate(f"{prefix} {it}", may_create=True)] if has_streams else []
+        for it in range(100)
+    ]
     records = [replace(build_record(*it), after=source.request_id) for it in updates]
     later_records = [source]
     if route == "last":

@@ -142,8 +142,11 @@ pub fn require_record(certificate: &CommitCertificate, consortium: &Consortium) 
     let entry = &certificate.entry;
     let Some(cause) = describe_rejection(entry, &consortium.get_committee()) else { return Ok(()) };
     let (request_id, position) = (entry.request.get_key().request_id, entry.position);
-    Err(anyhow!("{cause}; the rejection of request {request_id} is final, at position {position}")
-        .context(StreamRejected))
+    Err(anyhow!(
+        "{cause}; the rejection of request id {request_id} is final, at position {position}. {}",
+        kiravale_client::Error::REJECTION_NOTE
+    )
+    .context(StreamRejected))
 }
 
 /// Returns the name of `kind` in JSON and in `--kind`.

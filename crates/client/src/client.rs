@@ -419,7 +419,6 @@ impl Client {
             Box::pin(self.guard_creations(&record, &mut streams)).await?;
         }
         let Record { request_id, kind, trade_id, payload, after, recipients, .. } = record;
-        let plaintext = payload.clone();
         let (payload, selected_keys) = match recipients {
             Some(names) => Box::pin(self.encrypt_record(request_id, &names, payload)).await?,
             None => (payload, None),
@@ -433,10 +432,7 @@ impl Client {
             after => after,
         };
         let expires_at = signer.choose_expiry(expires_at);
-        let mut content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
-        if let Some(keys) = selected_keys.as_ref().filter(|_| !streams.is_empty()) {
-            content.expires_at = self.get_identity().tag_expiry(&content, &plaintext, keys);
-        }
+        let content = RequestContent { request_id, expires_at, after, kind, trade_id, payload };
         let ledger_id = *consortium.get_ledger_id();
         let envelope =
             Envelope { streams, ..Envelope::new(ledger_id, signer.get_public_key(), &content)? };

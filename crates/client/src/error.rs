@@ -39,7 +39,8 @@ pub enum Error {
     Conflict(Box<CommitCertificate>),
     /// The request never commits: it failed a condition of a stream, and this is the certificate of its
     /// rejection (R6). [`kiravale_types::Request::get_rejection`] names the stream's last record.
-    #[error("request is rejected at position {}: {}", .0.entry.position, describe_rejection(.0))]
+    /// A rejection keeps no payload, so an encrypted record of the same length gets it whatever its plaintext is.
+    #[error("request id is rejected at position {}: {}. {}", .0.entry.position, describe_rejection(.0), Self::REJECTION_NOTE)]
     StreamRejected(Box<CommitCertificate>),
     /// The request never commits, or the read was not sent: a stream or its writers are misnamed.
     #[error("invalid stream: {0}")]
@@ -152,6 +153,10 @@ impl From<EncryptionError> for Error {
 }
 
 impl Error {
+    /// What a message about [`Error::StreamRejected`] must add, because the rejection may be of other content.
+    pub const REJECTION_NOTE: &str =
+        "A new attempt needs a new id; if the payload is encrypted, its content was not compared";
+
     /// Returns the error of a request that `ledger_time`, which is after `expires_at`, has expired.
     pub(crate) fn new_expired(expires_at: Timestamp, ledger_time: Timestamp) -> Self {
         match Timestamp::read_system_clock() {

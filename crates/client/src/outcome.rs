@@ -92,8 +92,8 @@ pub(crate) fn compare_content(
 ) -> Result<CommitCertificate, Error> {
     let request = &certificate.entry.request;
     if (request.get_envelope_kind(), request.get_trade_id()) == (record.kind, &record.trade_id)
-        && (identity.has_same_payload(record, &certificate.entry)
-            || ignores_line_ends && identity.has_same_text(record, &certificate.entry))
+        && (identity.has_same_payload(record, request)
+            || ignores_line_ends && identity.has_same_text(record, request))
         && let Ok(updates) = StreamUpdate::resolve_all(
             &record.streams,
             &identity.consortium.get_committee(),

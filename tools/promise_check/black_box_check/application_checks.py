@@ -23,8 +23,6 @@ HPKE_SUITE = CipherSuite.new(
 ENCRYPTED_PREFIX = b"KVCRYPT\1"
 HEADER_BYTES, SLOT_BYTES, TAG_BYTES = 45, 84, 16
 KEY_REPLACEMENT_LIMIT_S = 10
-CONTENT_TAG_MASK = 0x3FF << 8
-MIN_TAGGED_LEAD_MS = 320_000
 # The 10 s of K540, and the failover from a validator that is still faulty.
 OUTCOME_LIMIT_S = 15
 GATEWAY_STATUSES = {
@@ -152,7 +150,11 @@ class ApplicationChecker:
         return None if plaintext is None else plaintext.decode()
 
     def resolve_update(
-        self, name: str, expected_version: int | None = None, writers: list[str] | str | None = None, may_create: bool = False
+        self,
+        name: str,
+        expected_version: int | None = None,
+        writers: list[str] | str | None = None,
+        may_create: bool = False,
     ) -> Json:
         """Return the content of an update, which excludes `may_create`."""
         owner, local_name = name[1:].split("/", 1) if name.startswith("@") else (None, name)
@@ -171,7 +173,7 @@ class ApplicationChecker:
         return formats.compute_stream_id(self.history.ledger_id, self.resolve_update(name))
 
     def has_content(self, position: int, member: str, record: Json) -> bool:
-        """For an encrypted rejection it compares the length and the content tag."""
+        """For an encrypted rejection it compares only the length of the payload."""
         envelope, plaintext = self.history.envelopes[position], record["payload"].encode()
         updates = sorted(
             (self.resolve_update(**it) for it in record["streams"]),
@@ -191,33 +193,8 @@ class ApplicationChecker:
             == HEADER_BYTES + SLOT_BYTES * len(names) + len(plaintext) + TAG_BYTES
         )
         if self.history.is_rejection(position):
-            lead_ms = envelope["expires_at"] - self.history.entries[position]["timestamp"]
-            return has_length and (
-                lead_ms < MIN_TAGGED_LEAD_MS
-                or self.matches_content_tag(envelope, member, names, plaintext)
-            )
+            return bool(has_length)
         return has_length and self.decrypt_entry(position) == dict.fromkeys(names, plaintext)
-
-    def matches_content_tag(
-        self, envelope: Json, member: str, names: set[str], plaintext: bytes
-    ) -> bool:
-        """Return whether `expires_at` has no tag, or that of one of the keys of `member`."""
-        request_id, tag = formats.encode_uuid(envelope["request_id"]), envelope["expires_at"]
-        if tag & 0xFF != formats.hash_tagged("kiravale/content-tag-marker/v1", request_id)[0]:
-            return True
-        encoded_names = formats.encode_list([formats.encode_string(it) for it in sorted(names)])
-        content = request_id + formats.hash_tagged("kiravale/recipients/v1", encoded_names)[:4]
-        content += formats.encode_bytes(plaintext)
-        keys = [
-            formats.decode_hex(it["private_key"])
-            for it in self.private_keys.values()
-            if it["member"] == member
-        ]
-        digests = (
-            formats.hash_tagged("kiravale/content-tag/v1", formats.encode_bytes(key) + content)
-            for key in keys
-        )
-        return any(not (int.from_bytes(it, "little") ^ tag) & CONTENT_TAG_MASK for it in digests)
 
     def check_recorded_entry(self, position: int, events: list[Json]) -> None:
         first = min(events, key=lambda event: event["start"])

@@ -611,7 +611,9 @@ async def run_pipeline() -> None:
     for previous, record in itertools.pairwise(records) if uses_after else ():
         record["after"] = previous["request_id"]
     for record in records:
-        record["streams"] += [build_update(other_name) | {"may_create": True}] * (random.random() < 0.2)
+        record["streams"] += [build_update(other_name) | {"may_create": True}] * (
+            random.random() < 0.2
+        )
     record_event(
         "pipeline",
         time.time(),

@@ -45,7 +45,9 @@ class StreamModel:
         )  # Position, version and writers.
         self._grants: dict[str, Json | str] = {}
         for position, entry in enumerate(history.entries):
-            protocol = max(it for it, start in registry.protocol_starts.items() if start <= position)
+            protocol = max(
+                it for it, start in registry.protocol_starts.items() if start <= position
+            )
             if reassignment := registry.reassignments.get(position):
                 stream_id, version, writers = reassignment
                 state = self.states[stream_id][-1]
@@ -66,7 +68,9 @@ class StreamModel:
         state, next_writers = self.states[stream_id][-1], update.get("next_writers")
         writers = state.writers or {"members": [member]}
         version, may_create = update.get("expected_version"), update.get("may_create", protocol < 6)
-        if version not in (None, state.version) or not (state.version or version == 0 or may_create):
+        if version not in (None, state.version) or not (
+            state.version or version == 0 or may_create
+        ):
             return "version"
         if granted := self._grants.get(stream_id):
             self.report.statistics["updates of reassigned streams"] += 1

@@ -51,7 +51,8 @@ class StreamRejectedError(KiravaleError):
     def __init__(self, certificate: "CommitCertificate") -> None:
         entry = certificate.entry
         super().__init__(
-            f"request is rejected at position {entry.position}: {entry.request.outcome}"
+            f"request id is rejected at position {entry.position}: {entry.request.outcome}. A new "
+            "attempt needs a new id; if the payload is encrypted, its content was not compared"
         )
         self.certificate = certificate
         #: The reason, and the stream's last record.

@@ -51,7 +51,6 @@ pub(crate) struct SelectedKeys {
     pub recipients: Vec<String>,
     /// In the order of the slots.
     keys: Vec<EncryptionPublicKey>,
-    pub(super) sender_key: EncryptionPublicKey,
 }
 
 /// A payload, and its keys unless it can never be recorded.
@@ -193,7 +192,7 @@ impl Directory {
         let keys = self.select_keys(recipients)?;
         let payload = encrypt_payload(&self.build_context(request_id), &keys, plaintext)?;
         let (recipients, keys) = (recipients.to_vec(), keys.into_values().collect());
-        let selected = SelectedKeys { recipients, keys, sender_key: self.sender_key.clone()? };
+        let selected = SelectedKeys { recipients, keys };
         Ok((payload.into(), Some(Arc::new(selected))))
     }
 

@@ -79,10 +79,6 @@ impl EncryptionKey {
         self.public_key
     }
 
-    pub(super) fn get_secret_bytes(&self) -> &[u8] {
-        self.secret.secret_bytes()
-    }
-
     /// Reverses [`seal_message`].
     pub(super) fn open_message(&self, info: &[u8], aad: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
         let (encapsulated_key, ciphertext) = sealed.split_at_checked(ENCAPSULATED_KEY_BYTES)?;

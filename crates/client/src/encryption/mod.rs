@@ -1,6 +1,5 @@
 //! Confidential payloads (`docs/confidentiality.md`). Validators see an ordinary payload.
 
-mod content_tag;
 mod decryption;
 mod directory;
 mod disclosure;

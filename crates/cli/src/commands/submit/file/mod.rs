@@ -243,7 +243,8 @@ async fn submit_rows(
                 rejection: describe_rejection(
                     &certificate.entry,
                     &connection.get_consortium().get_committee(),
-                ),
+                )
+                .map(|cause| format!("{cause}. {}", Error::REJECTION_NOTE)),
                 rejection_position: Some(certificate.entry.position),
                 ..unrecorded
             },
