@@ -610,7 +610,7 @@ components:
         stream_rejected: { $ref: "#/components/schemas/Certificate" }
         conflict: { $ref: "#/components/schemas/Certificate" }
     RefusalReason:
-      enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout, quota_exhausted]
+      enum: [not_ready, no_quorum, overloaded, predecessor_missing, timeout, quota_exhausted, retired_encryption_key]
     Refused:
       type: object
       required: [refused]

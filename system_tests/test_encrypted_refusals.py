@@ -4,8 +4,9 @@ from typing import Any
 from uuid import uuid4
 
 from system_tests.gateway import Gateway
-from system_tests.support import Devnet
-from system_tests.test_confidentiality import register_key
+from system_tests.support import Devnet, wait_until
+from system_tests.test_confidentiality import SUBMIT, get_payload, register_key
+from system_tests.test_http import call_operation, sign_request, write_curl_config
 from system_tests.test_row_results import build_row, submit_rows
 
 
@@ -40,3 +41,21 @@ def test_a_rejected_id_states_that_its_content_was_not_compared(new_devnet: Devn
         assert note in devnet.run_failing_command(*submit, f"--payload={payload}", expected_code=5)
         _, [result] = submit_rows(devnet, [row | {"payload": payload}], *options)
         assert note in result["rejection"]
+
+
+def test_the_refusal_of_a_payload_for_a_retired_key_names_that(new_devnet: Devnet) -> None:
+    """K1049."""
+    devnet = new_devnet
+    sender_key, _ = register_key(devnet, 0), register_key(devnet, 1)
+    record = devnet.run_json_command(*SUBMIT, "--payload=x", "--recipients=member-1", sender_key)
+    (devnet.working_directory / "ciphertext").write_bytes(get_payload(record))
+    register_key(devnet, 1)
+    write_curl_config(devnet)
+
+    def read_refusal() -> Any:
+        request = sign_request(devnet, "--payload-file=ciphertext")
+        return call_operation(devnet, "Submit", "/v1/requests", request).get("refused")
+
+    assert wait_until(read_refusal)["reason"] == "retired_encryption_key"
+    submit = (*SUBMIT, "--payload-file=ciphertext", "--timeout-s=3")
+    wait_until(lambda: "a key that was replaced" in devnet.run_failing_command(*submit))

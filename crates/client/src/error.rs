@@ -106,7 +106,7 @@ pub enum Error {
     /// The outcome is unknown.
     #[error("the client's runtime has shut down")]
     Closed,
-    #[error("validator {validator} refused the request ({reason:?}), retry after {retry_after:?}")]
+    #[error("validator {validator} refused the request ({reason:?}), {}", describe_remedy(*.reason, *.retry_after))]
     Refused {
         validator: ValidatorIndex,
         reason: RefusalReason,
@@ -125,6 +125,15 @@ pub enum Error {
     EvidenceRejected { validator: ValidatorIndex, message: String },
     #[error("validator {validator} signed a false response: {fault}")]
     FalseResponse { validator: ValidatorIndex, fault: ReadFault },
+}
+
+fn describe_remedy(reason: RefusalReason, retry_after: Duration) -> String {
+    match reason {
+        RefusalReason::RetiredEncryptionKey => "because its payload is encrypted for a key that was \
+            replaced or deleted; it commits only if that key is registered again, so encrypt it for \
+            the current keys, under the same request id".into(),
+        _ => format!("retry after {retry_after:?}"),
+    }
 }
 
 fn describe_rejection(certificate: &CommitCertificate) -> String {

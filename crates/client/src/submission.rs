@@ -572,6 +572,7 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
         RefusalReason::Overloaded => RefusalCause::Overloaded,
         RefusalReason::PredecessorMissing => RefusalCause::PredecessorMissing,
         RefusalReason::QuotaExhausted => RefusalCause::QuotaExhausted,
+        RefusalReason::RetiredEncryptionKey => RefusalCause::RetiredEncryptionKey,
         RefusalReason::Timeout => RefusalCause::Timeout,
     }
 }

@@ -92,6 +92,7 @@ pub enum RefusalCause {
     Overloaded,
     PredecessorMissing,
     QuotaExhausted,
+    RetiredEncryptionKey,
     Timeout,
 }
 
@@ -107,14 +108,20 @@ pub struct StatusReport {
 impl RefusalCause {
     /// Returns whether another validator may do better. Only such a refusal names alternatives.
     pub fn is_failure(self) -> bool {
-        !matches!(self, Self::Overloaded | Self::PredecessorMissing | Self::QuotaExhausted)
+        !matches!(
+            self,
+            Self::Overloaded
+                | Self::PredecessorMissing
+                | Self::QuotaExhausted
+                | Self::RetiredEncryptionKey
+        )
     }
 
     /// Returns the `retry_after` that a validator sends with this cause.
     pub fn get_retry_delay(self) -> Duration {
         Duration::from_millis(match self {
             Self::PredecessorMissing => 100,
-            Self::Overloaded => 1000,
+            Self::Overloaded | Self::RetiredEncryptionKey => 1000,
             Self::NotReady | Self::NoQuorum | Self::QuotaExhausted | Self::Timeout => 2000,
         })
     }

@@ -233,7 +233,10 @@ impl<T: PendingRequest> Submitter<T> {
             (Reply::Rejected, _) => self.handle_failure(validator, now),
             (
                 Reply::Refused {
-                    cause: RefusalCause::PredecessorMissing | RefusalCause::QuotaExhausted,
+                    cause:
+                        RefusalCause::PredecessorMissing
+                        | RefusalCause::QuotaExhausted
+                        | RefusalCause::RetiredEncryptionKey,
                     ..
                 },
                 _,

@@ -100,9 +100,9 @@ impl PendingTable {
                     SkipReason::EarlyMayCreate => {
                         Decision::Rejected(Rejection::Invalid(RequestError::EarlyMayCreate))
                     }
-                    // Clients of release 0.4.0 would take a new cause for a failure of this validator.
-                    SkipReason::AfterMissing | SkipReason::RetiredRecipient => {
-                        Decision::Refused(RefusalCause::PredecessorMissing)
+                    SkipReason::AfterMissing => Decision::Refused(RefusalCause::PredecessorMissing),
+                    SkipReason::RetiredRecipient => {
+                        Decision::Refused(RefusalCause::RetiredEncryptionKey)
                     }
                 };
                 self.resolve_copy(&skipped.request, decision);

@@ -183,6 +183,7 @@ pub(in crate::api) fn encode_refusal(cause: RefusalCause) -> v1::RefusalReason {
         RefusalCause::Overloaded => v1::RefusalReason::Overloaded,
         RefusalCause::PredecessorMissing => v1::RefusalReason::PredecessorMissing,
         RefusalCause::QuotaExhausted => v1::RefusalReason::QuotaExhausted,
+        RefusalCause::RetiredEncryptionKey => v1::RefusalReason::RetiredEncryptionKey,
         RefusalCause::Timeout => v1::RefusalReason::Timeout,
     }
 }
