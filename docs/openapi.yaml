@@ -653,6 +653,7 @@ components:
         view: { $ref: "#/components/schemas/U64" }
         leader: { type: [integer, "null"] }
         last_abort: { type: [object, "null"] }
+        aborted_sequencer: { type: [integer, "null"], description: The sequencer that last_abort blames }
         height: { $ref: "#/components/schemas/U64" }
         entry_count: { $ref: "#/components/schemas/U64" }
         ledger_bytes: { $ref: "#/components/schemas/U64" }

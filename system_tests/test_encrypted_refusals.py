@@ -35,8 +35,8 @@ def test_a_rejected_id_states_that_its_content_was_not_compared(new_devnet: Devn
 
     row = build_row("LC-9", "paid", stream="once", expected_version=0)
     options = (sender_key, "--recipients=member-1")
-    submit = ("submit", "--kind=payment_release", "--trade-id=LC-9", "--stream=once", *options)
-    submit += ("--expected-version=0", f"--request-id={row['request_id']}")
+    base = ("submit", "--kind=payment_release", "--trade-id=LC-9", "--stream=once", *options)
+    submit = (*base, "--expected-version=0", f"--request-id={row['request_id']}")
     for payload in ["paid", "owed"]:
         assert note in devnet.run_failing_command(*submit, f"--payload={payload}", expected_code=5)
         _, [result] = submit_rows(devnet, [row | {"payload": payload}], *options)

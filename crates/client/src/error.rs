@@ -44,7 +44,7 @@ pub enum Error {
     StreamRejected(Box<CommitCertificate>),
     /// The request never commits, or the read was not sent: a stream or its writers are misnamed.
     #[error("invalid stream: {0}")]
-    Stream(#[from] StreamError),
+    Stream(StreamError),
     /// The request was not sent.
     #[error("the record was not sent, because it cannot be encrypted: {0}")]
     Encryption(EncryptionError),
@@ -153,6 +153,12 @@ fn describe_conflict(CommitCertificate { entry, .. }: &CommitCertificate) -> Str
          decrypt that record before you use another id"
     });
     format!("request id is already recorded with other content at position {position}{explanation}")
+}
+
+impl From<StreamError> for Error {
+    fn from(cause: StreamError) -> Self {
+        Self::Stream(cause)
+    }
 }
 
 impl From<EncryptionError> for Error {

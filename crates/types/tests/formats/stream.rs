@@ -59,7 +59,7 @@ fn every_outcome_survives_each_encoding_and_verifies() {
 fn may_create_is_signed_and_excludes_an_expected_version() {
     let append = StreamUpdate::new("@member-0/payment");
     for update in [append.clone(), append.with_expected_version(1)] {
-        let request = sign_updates(0, &[update.clone()]);
+        let request = sign_updates(0, std::slice::from_ref(&update));
         let mut envelope = request.to_envelope();
         envelope.streams[0].may_create = true;
         let result = Request::assemble(&envelope, &request.get_signature(), b"payload")

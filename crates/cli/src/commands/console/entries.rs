@@ -181,11 +181,16 @@ async fn search_stream(
     let client = &console.connection.client;
     StreamKey::resolve_name(&parameters.text, &client.get_consortium().get_committee())
         .map_err(|error| (StatusCode::BAD_REQUEST, format!("No entry found: {error}")))?;
-    let stream = console.wait_for_read(client.get_stream(&parameters.text)).await?;
-    if stream.version == 0 && parameters.text.parse::<Digest>().is_ok() {
+    let read = async {
+        match client.get_stream(&parameters.text).await {
+            Err(Error::Stream(kiravale_types::stream::StreamError::IdAsName(_))) => Ok(None),
+            result => result.map(Some),
+        }
+    };
+    let Some(stream) = console.wait_for_read(read).await? else {
         let message = "No stream has this name. A stream is found by its name, and not by its id.";
         return Err((StatusCode::NOT_FOUND, message.to_owned()));
-    }
+    };
     let summary = summarize_stream(&stream);
     let newest = match parameters.parse_start()?.0.checked_sub(1) {
         Some(position) => Some(console.read_certificate(position).await?),
