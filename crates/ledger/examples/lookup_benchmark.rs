@@ -109,6 +109,7 @@ impl Benchmark {
                 expected_version: None,
                 next_writers: None,
                 name_proof: None,
+                may_create: true,
             }));
             Request::assemble(&envelope, &Signature([0; 64]), b"").expect("the content is valid")
         };
