@@ -73,7 +73,7 @@ fn append_commit((commit, expected): (PendingCommit, Vec<Arc<LedgerBlock>>)) {
 }
 
 fn sign_append(number: u128, stream_number: u32) -> Request {
-    let update = StreamUpdate::new(format!("@member-0/{stream_number}"));
+    let update = StreamUpdate::new(format!("@member-0/{stream_number}")).with_may_create();
     CONSORTIUM.sign_updates(0, &TestConsortium::build_content(number, b""), &[update])
 }
 
@@ -128,7 +128,7 @@ impl Scenario {
             }
             9..20 => {
                 let name = format!("@member-0/{}", random.random_range(0..10 + serial / 10));
-                let mut update = StreamUpdate::new(name);
+                let mut update = StreamUpdate::new(name).with_may_create();
                 update.expected_version =
                     random.random_bool(0.2).then(|| random.random_range(0..4));
                 update.writers = random.random_bool(0.3).then_some(Writers::Anyone);

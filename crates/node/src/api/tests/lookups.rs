@@ -18,8 +18,9 @@ fn sign_request(cluster: &Cluster, index: u128) -> Request {
         0 => index << 80 | 7 << 76,
         _ => u128::from((index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)),
     };
-    let update =
-        index.is_multiple_of(5).then(|| StreamUpdate::new(format!("@member-0/{}", index % 100)));
+    let update = index
+        .is_multiple_of(5)
+        .then(|| StreamUpdate::new(format!("@member-0/{}", index % 100)).with_may_create());
     cluster.fixture.sign_updates(0, &TestConsortium::build_content(number, b""), update.as_slice())
 }
 
