@@ -125,7 +125,8 @@ mod tests {
         let (shared, ledger_id) = (ledger.shared.clone(), consortium.committee.get_ledger_id());
         let mut commit_update = |number, name: &str| {
             let content = TestConsortium::build_content(number, b"");
-            let request = consortium.sign_updates(0, &content, &[StreamUpdate::new(name)]);
+            let request =
+                consortium.sign_updates(0, &content, &[StreamUpdate::new(name).with_may_create()]);
             let header = BatchHeader {
                 owner: MemberId(0),
                 incarnation: Default::default(),
