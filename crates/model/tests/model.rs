@@ -195,6 +195,31 @@ fn holds_with_header_votes_across_a_rotation() {
     }
 }
 
+#[test]
+#[ignore = "takes 4 minutes and 1.7 GB in a test build"]
+fn holds_with_header_votes_and_all_calls_across_a_seal_and_in_three_views() {
+    let sealed = Bounds { epoch_count: 3, ..HEADER_VOTES };
+    assert_no_violation(sealed, &[0, 2, 1]);
+    assert_no_violation(Bounds { changes_set: true, ..sealed }, &[0, 2, 1]);
+    let bounds = Bounds { epoch_count: 2, separates_proposals: false, ..AFTER_SEAL };
+    assert_no_violation(bounds, &[0, 3]);
+}
+
+#[test]
+#[ignore = "takes 5 minutes in a test build"]
+fn holds_for_seven_validators_with_header_votes_in_four_views() {
+    assert_no_violation(Bounds { view_count: 4, ..SEVEN }, &[0, 4]);
+}
+
+#[test]
+#[ignore = "takes 2 minutes in a test build"]
+fn holds_with_header_votes_in_three_views_after_a_rejoin_and_across_a_set_change() {
+    assert_no_violation(Bounds { depth: 1, loses_state: true, ..THREE_VIEWS }, &[1, 3]);
+    let bounds =
+        Bounds { epoch_count: 3, view_count: 3, term_length: 3, changes_set: true, ..SEVEN };
+    assert_no_violation(bounds, &[0, 3, 1]);
+}
+
 /// Defines a test that expects `(Mutation, bounds) => Property`.
 macro_rules! define_mutation_tests {
     ($($name:ident: ($mutation:ident, $bounds:ident) => $property:ident,)*) => {$(
