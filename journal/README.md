@@ -12,8 +12,10 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [The commit rule: unanimous only, or dual](commit-rule.md)
 - [A level-triggered core, and one vote type](consensus-core-structure.md)
 - [Five liveness gaps that a review of the first core found](core-liveness-review.md)
+- [The model check and the review of header votes](header-vote-model.md)
 - [Ledger time and a fast clock](ledger-time.md)
 - [An owner evicted its own batches](owner-eviction.md)
+- [Reconstruction when only a majority stores](reconstruction-without-data.md)
 - [Rules that differ from the paper design](protocol-changes.md)
 - [Pauses between rounds](round-intervals.md)
 - [The safety kernel](safety-kernel.md)

@@ -1,6 +1,7 @@
 # The model check of abort, handover and seal
 
-This records the first model. [safety-kernel.md](safety-kernel.md) describes the one that replaced it.
+This records the first model. [safety-kernel.md](safety-kernel.md) describes the one that replaced it, and
+[header-vote-model.md](header-vote-model.md) its extension to header votes.
 
 ## Problem
 
