@@ -572,7 +572,7 @@ fn lost_batch_after_a_download_is_fetched_at_once_and_repeated_slowly() {
     assert!(matches!(fetch_steps[..], [0..4]), "fetch_steps is {fetch_steps:?}");
 }
 
-/// D5, B6: f of the peers that report votes may be faulty, so the open view may need this validator.
+/// D5: f of the peers that report votes may be faulty, so the quorum may need this validator.
 #[test]
 fn batch_after_a_download_is_fetched_at_once_only_in_an_open_view() {
     for is_view_open in [false, true] {

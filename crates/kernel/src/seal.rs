@@ -93,7 +93,7 @@ pub fn iter_unsuspended(
     validators.filter(move |&validator| !suspended.contains(validator))
 }
 
-/// B5: the proposer of a seal cannot grind the seed, because the input is fixed.
+/// C8: the proposer of a seal cannot grind the seed, because the input is fixed.
 pub fn get_seed_input(parent: &ChainState) -> VrfInput {
     VrfInput { epoch: parent.epoch, view: View(0), seed: parent.seed }
 }

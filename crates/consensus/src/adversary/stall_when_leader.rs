@@ -1,4 +1,4 @@
-//! Sends no proposal, but keeps sending heartbeats, so that it never counts as silent (A1, B5).
+//! Sends no proposal, but keeps sending heartbeats, so that it never counts as silent (A1, C8).
 
 use super::{Context, Strategy};
 use crate::Action;

@@ -230,7 +230,7 @@ fn false_accusations_by_f_validators_convict_nobody_and_abort_nothing() {
     );
 }
 
-/// B5: nothing else would end the term of `z`, which fails no view.
+/// C8: nothing else would end the term of `z`, which fails no view.
 #[test]
 fn flagged_validator_leads_no_view() {
     run_bft(|script| {

@@ -118,7 +118,7 @@ fn seal_in_a_lane_is_skipped() {
     });
 }
 
-/// B5: only `a` counts a quorum of holders, because the lane of `z` has no room at `c`.
+/// C8: only `a` counts a quorum of holders, because the lane of `z` has no room at `c`.
 #[test]
 fn batch_that_one_validator_counts_as_available_blocks_no_proposal() {
     run_bft(|script| {

@@ -48,7 +48,7 @@ fn notarized_seal_finalizes_after_an_outage_longer_than_the_clock_check() {
     });
 }
 
-/// B6.
+/// C8.
 #[test]
 fn timestamp_of_a_seal_does_not_change_the_seed() {
     run_before_first_seal(|script, [a, _, _, z]| {
@@ -61,7 +61,7 @@ fn timestamp_of_a_seal_does_not_change_the_seed() {
     });
 }
 
-/// B6.
+/// C8.
 #[test]
 fn seal_with_a_seed_for_another_input_is_rejected() {
     require_seal_rejection(|script, z, seal| {
