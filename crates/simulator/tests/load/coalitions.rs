@@ -131,6 +131,60 @@ fn omitted_lanes_cause_no_stall_in_100_seeds() {
 }
 
 #[test]
+fn late_proposals_cause_no_stall() {
+    for seed in 1..=100 {
+        let report = run_strategy(read_workload("search/sixteen"), "late_proposals", seed);
+        let gap_s = report.total.max_commit_gap_s;
+        assert!(
+            gap_s <= COMMIT_RESUME_TIMEOUT.as_secs_f64(),
+            "commits pause for {gap_s} s: seed {seed}"
+        );
+    }
+}
+
+/// C1, C3.
+#[test]
+fn header_votes_without_attestations_cause_no_stall() {
+    require_no_stall_in_both_modes("header_votes");
+}
+
+/// C2, C4.
+#[test]
+fn attesters_that_withhold_their_data_cause_no_stall() {
+    require_no_stall_in_both_modes("withheld_data");
+}
+
+/// C3, C10.
+#[test]
+fn blocks_whose_data_no_honest_validator_holds_cause_no_stall() {
+    require_no_stall_in_both_modes("unavailable_blocks");
+}
+
+/// C10.
+#[test]
+fn resignations_toward_some_voters_cause_no_stall() {
+    require_no_stall_in_both_modes("false_resignations");
+}
+
+/// C8.
+#[test]
+fn blocks_that_name_a_false_failed_leader_cause_no_stall() {
+    require_no_stall_in_both_modes("false_failed_leaders");
+}
+
+fn require_no_stall_in_both_modes(strategy_name: &str) {
+    let strategy = read_strategy(strategy_name);
+    for (workload_name, seed_count) in [("search/seven", 8), ("search/sixteen", 2)] {
+        for (seed, pin_bft_mode) in (1..=seed_count).flat_map(|it| [(it, false), (it, true)]) {
+            let mut workload = read_workload(workload_name);
+            workload.apply_seed(seed).unwrap();
+            let settings = LoadSettings { pin_bft_mode, ..LoadSettings::default() };
+            assert_no_stall(&run_to_completion(&workload, &settings, Some(&strategy)));
+        }
+    }
+}
+
+#[test]
 fn starved_voters_cause_no_stall_and_end_no_honest_term() {
     for seed in 1..=60 {
         assert_no_stall(&run_starved_voters("search/seven", seed));

@@ -4,20 +4,25 @@
 
 use kiravale_simulator::COMMIT_RESUME_TIMEOUT;
 use kiravale_simulator::load::LoadSettings;
+use kiravale_simulator::load::coalition::Members;
 
-use crate::coalitions::run_strategy;
+use crate::coalitions::read_strategy;
 use crate::{read_workload, replace_load, run_to_completion};
 
-/// K5.
+/// K5. The colluders are the sequencer and nine validators of London and Frankfurt.
 #[test]
-#[should_panic(expected = "commits pause for over 5 s")]
-fn late_proposals_cause_no_stall() {
-    for seed in [3, 6].into_iter().chain(1..=100) {
-        let report = run_strategy(read_workload("search/sixteen"), "late_proposals", seed);
-        let gap_s = report.total.max_commit_gap_s;
+#[should_panic(expected = "a request waits over 5 s")]
+fn consecutive_colluding_leaders_cause_no_stall() {
+    let mut strategy = read_strategy("starved_voters");
+    strategy.members = Members { includes_leader: true, ..Members::default() };
+    for seed in 1..=200 {
+        let mut workload = replace_load(read_workload("search/world"), &[(3, 0), (4, 15)]);
+        workload.apply_seed(seed).unwrap();
+        let report = run_to_completion(&workload, &LoadSettings::default(), Some(&strategy));
+        let wait_ms = report.total.latencies.max_ms;
         assert!(
-            gap_s <= COMMIT_RESUME_TIMEOUT.as_secs_f64(),
-            "commits pause for over 5 s: {gap_s} s"
+            wait_ms <= COMMIT_RESUME_TIMEOUT.as_millis() as f64,
+            "a request waits over 5 s: {wait_ms} ms"
         );
     }
 }
@@ -37,9 +42,9 @@ fn requests_after_a_long_outage_commit_within_5_s() {
     );
 }
 
-/// K10. Seven validators have full links of 2 Mbit/s.
+/// K10. Seven and four validators have full links of 2 Mbit/s.
 #[test]
 #[should_panic(expected = "a request after the recovery takes")]
 fn requests_on_full_links_commit_within_5_s_after_a_fault() {
-    crate::fault_search::assert_no_stall(224);
+    [224, 456].into_iter().for_each(crate::fault_search::assert_no_stall);
 }
