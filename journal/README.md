@@ -129,6 +129,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 
 - [The threads of the API](api-threads.md)
 - [The baseline](baseline.md)
+- [Limits of release 0.5.0, and the targets](limits-of-0.5.md)
 - [What the correctness fixes cost together](cost-of-the-fixes.md)
 - [A validator's cost per record](cost-per-record.md)
 - [The cost per record on a saturated machine without IFMA](cost-without-ifma.md)
@@ -156,6 +157,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Assumptions about libraries and the kernel](library-assumptions.md)
 - [The load generator and fault injection](load-generator.md)
 - [A simulator with finite resources](load-simulator.md)
+- [Slow machines in the load simulator](simulated-slow-machines.md)
 - [Local clusters: process cleanup and ports](local-cluster-cleanup.md)
 - [Loss emulation](loss-emulation.md)
 - [The model check of abort, handover and seal](model-check.md)
