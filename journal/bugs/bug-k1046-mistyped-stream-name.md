@@ -25,7 +25,11 @@ The rejection reuses the reason `version`, so that readers of 0.4.0 and 0.5.0 de
 
 **The SDK before protocol 6.** A client learns the protocol from the registry of f + 1 validators, at its first update without an expected version, and keeps "6" for good.
 That costs one linearizable read per client. Under an earlier protocol it asks again every second, omits the flag, and reads each stream once, unless one of its own calls may create it.
+A file that appends to 2,000 distinct streams, on four validators of 0.5.0 and a busy machine, took 0.7 s with that release's command, 28 s with a linearizable read for each
+stream, and 4.0 s now that one validator's certificate proves the stream first (dev builds, one run each). Protocol 6 needs no such read.
 A wrong guess on the way: the registry of an empty ledger said protocol 4, which would have stripped the flag from a new ledger's first request. It now names the protocol of the coming block.
+
+Before protocol 6 only the builder refuses `may_create`. A check at admission would let validators that lag behind the activation reject a request that another one then records.
 
 **What remains.** Before the activation, a request that is signed outside an SDK, or by an earlier one, still creates a mistyped stream. A `may_create` that is pending at
 the activation, or is signed within a second after it, is rejected if it would create its stream. A name that is mistyped beside version 0 or `may_create` creates that stream, as asked.

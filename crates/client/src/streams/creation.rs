@@ -7,16 +7,17 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use kiravale_types::RequestKey;
 use kiravale_types::governance::RuleVersion;
-use kiravale_types::stream::{EnvelopeUpdate, StreamError};
+use kiravale_types::stream::{EnvelopeUpdate, StreamError, StreamKey};
+use kiravale_types::{Position, RequestKey};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::expiry::RETRY_DELAY;
 use crate::ordering::RecentMap;
+use crate::search_receipts::SearchReceipts;
 use crate::tasks::run_in_task;
-use crate::{Client, Error, Record, RequestOutcome};
+use crate::{Client, Error, Record, RequestOutcome, ValidatorClient};
 
 /// For this long after an activation, a creation by `may_create` can be sent without the flag, and be rejected.
 const MAX_PROTOCOL_AGE: Duration = Duration::from_secs(1);
@@ -90,14 +91,30 @@ impl Client {
         if known_names.lock().get_value(name).is_some() {
             return Ok(true);
         }
-        let is_known = match outlast_outage(|| self.get_stream(name)).await {
-            Err(Error::Stream(StreamError::IdAsName(_))) => false,
-            status => status?.version > 0,
-        };
+        let is_known = self.find_any_record(name).await
+            || match outlast_outage(|| self.get_stream(name)).await {
+                Err(Error::Stream(StreamError::IdAsName(_))) => false,
+                status => status?.version > 0,
+            };
         if is_known {
             known_names.lock().insert_value(name.to_owned(), ());
         }
         Ok(is_known)
+    }
+
+    /// Returns whether one validator proves a record of the stream, which saves a linearizable read.
+    async fn find_any_record(&self, name: &str) -> bool {
+        let (consortium, reader) = (self.get_consortium(), self.get_reader().clone());
+        let Ok(key) = StreamKey::resolve_name(name, &consortium.get_committee()) else {
+            return false;
+        };
+        let head = consortium.get_newest_head();
+        let (id, end) = (key.get_id(), Position(head.map_or(0, |head| head.header.entry_count)));
+        let read = move |client: ValidatorClient| async move {
+            client.query_stream(id, end, 1, &SearchReceipts::default()).await
+        };
+        let answer = run_in_task(async move { reader.read_any(read).await }).await;
+        answer.is_ok_and(|answer| !answer.timeline.entries.is_empty())
     }
 
     fn get_creation_guard(&self) -> &CreationGuard {
