@@ -120,6 +120,36 @@ def test_the_counter_continues_through_a_rotation(
     assert_start_is_refused(devnet, original_path)
 
 
+def test_a_copy_with_a_linked_next_key_is_refused_after_the_rotation(new_devnet: Devnet) -> None:
+    """K1101. No `ledger-id` binds the key directory, so the rotation keeps the retired key."""
+    devnet, path = new_devnet, move_key_to_directory(new_devnet, 3)
+    keys = devnet.run_json_command("keygen", "keys/next.key")
+    (path / "next-validator.key").symlink_to(devnet.working_directory / "keys/next.key")
+    original_path = copy_directory(devnet, path)
+    options = f"--public-key {keys['public_key']} --vrf-key {keys['vrf_key']}"
+    devnet.pass_proposal(f"propose rotate-validator-key member-3 {options}", [0, 1, 2])
+    wait_until(lambda: devnet.run_json_command("governance", "list")["set_number"])
+    with devnet.run_validator(3):
+        devnet.require_vote(3)
+    # Release 0.5.0 leaves no counter for the retired key, and neither does a run without a vote.
+    for counter_path in devnet.working_directory.glob("keys/3.key.*.run-counter"):
+        counter_path.unlink()
+    output = devnet.run_script(f"kiravale doctor --data-directory {original_path} || true")
+    assert "is an outdated copy" in output
+    assert_start_is_refused(devnet, original_path)
+    with devnet.run_validator(3):
+        devnet.require_vote(3)
+
+
+def test_doctor_warns_of_a_full_key_directory(new_devnet: Devnet) -> None:
+    path = move_key_to_directory(new_devnet, 3)
+    script = f"""
+        mv keys saved && mkdir keys && mount -t tmpfs -o size=64k keys keys && cp -a saved/. keys
+        cat /dev/zero >keys/padding; kiravale doctor --data-directory {path} || true"""
+    output = new_devnet.run_command("unshare", "--map-root-user", "--mount", "sh", "-c", script)
+    assert "is full, so the validator cannot vote after its next start" in output
+
+
 def test_doctor_warns_without_a_writable_key_directory(new_devnet: Devnet) -> None:
     devnet = new_devnet
     finding = run_doctor(devnet, 3)["key directory"]
@@ -138,3 +168,10 @@ def test_doctor_warns_without_a_writable_key_directory(new_devnet: Devnet) -> No
             devnet.require_vote(3)
     script = f"kiravale doctor --data-directory {path} || true"
     assert "cannot write to the key directory" in devnet.run_command(*prefix, "sh", "-c", script)
+    # K1100: as with the systemd unit, only the validator has the read-only mount.
+    finding = run_doctor(devnet, 3)["key directory"]
+    assert finding["severity"] == "warning"
+    assert "lacks the last run" in finding["message"]
+    with devnet.run_validator(3):
+        devnet.require_vote(3)
+        assert run_doctor(devnet, 3)["key directory"]["severity"] == "ok"

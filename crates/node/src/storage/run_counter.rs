@@ -49,7 +49,10 @@ pub(crate) fn find_counter_path(
     data_path: &Path,
     ledger_id: &Digest,
 ) -> io::Result<Option<PathBuf>> {
-    let key_path = data_path.join(DataDirectory::KEY_FILE);
+    find_counter_of_key(&data_path.join(DataDirectory::KEY_FILE), ledger_id)
+}
+
+fn find_counter_of_key(key_path: &Path, ledger_id: &Digest) -> io::Result<Option<PathBuf>> {
     let extension = format!("{:.16}.run-counter", ledger_id.to_string());
     let target_path = key_path.is_symlink().then(|| key_path.canonicalize()).transpose()?;
     Ok(target_path.map(|path| path.with_added_extension(extension)))
@@ -61,6 +64,14 @@ pub(super) fn find_used_counter(
     ledger_id: &Digest,
 ) -> io::Result<Option<PathBuf>> {
     Ok(read_required_token(data_path, ledger_id)?.map(|(path, _)| path))
+}
+
+/// Returns whether the counter at `counter_path` has reserved the log's newest token. Otherwise the run that
+/// drew the token could not write the counter, or was one of an earlier release.
+pub(crate) fn has_counted_last_run(data_path: &Path, counter_path: &Path) -> io::Result<bool> {
+    // A running validator reserves each token before it stores it, so the token is read first.
+    let token = read_log_token(data_path)?;
+    Ok(read_counter(counter_path)?.reserved >= token)
 }
 
 /// Fails if a start in `data_path` could vote from a log that lacks the votes of a later run.
@@ -143,10 +154,18 @@ impl TokenReservation {
     }
 }
 
+/// A linked next key has its own counter, which the votes after the rotation advance. A copy from before the
+/// rotation would vote with that key too, so the greater token counts.
 fn read_required_token(data_path: &Path, ledger_id: &Digest) -> io::Result<Option<(PathBuf, u64)>> {
-    let Some(path) = find_counter_path(data_path, ledger_id)? else { return Ok(None) };
-    let RunCounter { required, .. } = read_counter(&path)?;
-    Ok((required > 0).then_some((path, required)))
+    // A start ignores a next key that it cannot read.
+    let next_path = find_counter_of_key(&data_path.join(DataDirectory::NEXT_KEY_FILE), ledger_id);
+    let paths = [find_counter_path(data_path, ledger_id)?, next_path.unwrap_or(None)];
+    let mut tokens = Vec::new();
+    for path in paths.into_iter().flatten() {
+        let RunCounter { required, .. } = read_counter(&path)?;
+        tokens.extend((required > 0).then_some((path, required)));
+    }
+    Ok(tokens.into_iter().max_by_key(|&(_, required)| required))
 }
 
 fn read_counter(path: &Path) -> io::Result<RunCounter> {
