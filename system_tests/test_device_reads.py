@@ -2,14 +2,19 @@
 
 import mmap
 import os
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.support import Devnet, wait_until
 from system_tests.test_monitoring import run_doctor
 
 BLOCK_BYTES = 4096
+
+pytestmark = pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="no loop device")
 
 
 def overwrite_blocks(image_path: Path, content: bytes) -> int:
@@ -25,10 +30,9 @@ def overwrite_blocks(image_path: Path, content: bytes) -> int:
     return len(found_starts)
 
 
-@pytest.mark.skipif(not os.path.exists("/dev/loop-control"), reason="it needs a loop device")
-@pytest.mark.parametrize("pattern", ["ledger/segments/*", "vote-log/*.log"])
-def test_an_edit_below_journaled_ext4_is_found(new_devnet: Devnet, pattern: str) -> None:
-    devnet = new_devnet
+@contextmanager
+def edit_below_cache(devnet: Devnet, pattern: str) -> Iterator[Path]:
+    """Moves validator 3 to journaled ext4, and yields the edited last file of `pattern`."""
     for index in range(5):
         devnet.submit_record("LC-1", str(index) * BLOCK_BYTES)
     devnet.wait_until_voting(3)
@@ -44,9 +48,27 @@ def test_an_edit_below_journaled_ext4_is_found(new_devnet: Devnet, pattern: str)
         content = file_path.read_bytes()
         assert overwrite_blocks(devnet.working_directory / "volume.img", content) > 0
         assert file_path.read_bytes() == content, "the page cache must hide the edit"
-        with devnet.run_validator(3):
-            wait_until(lambda: run_doctor(devnet, 3)["stored files"]["severity"] == "warning")
-            devnet.require_vote(3)
+        yield file_path
     finally:
         devnet.run_command("umount", "--no-mtab", "--lazy", str(path))
         (devnet.working_directory / "volume.img").unlink()
+
+
+@pytest.mark.parametrize("pattern", ["ledger/segments/*", "vote-log/*.log"])
+def test_an_edit_below_journaled_ext4_is_found(new_devnet: Devnet, pattern: str) -> None:
+    with edit_below_cache(new_devnet, pattern), new_devnet.run_validator(3):
+        wait_until(lambda: run_doctor(new_devnet, 3)["stored files"]["severity"] == "warning")
+        new_devnet.require_vote(3)
+
+
+@mark_open_bug("K1102")
+def test_an_edit_below_a_mapped_file_is_found(new_devnet: Devnet) -> None:
+    with (
+        edit_below_cache(new_devnet, "vote-log/*.log") as path,
+        path.open("rb") as file,
+        mmap.mmap(file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ),
+        new_devnet.run_validator(3),
+    ):
+        new_devnet.require_vote(3)
+        finding = run_doctor(new_devnet, 3)["stored files"]
+    require_promise(finding["severity"] == "warning", "the recovery has read the mapped pages")

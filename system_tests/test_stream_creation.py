@@ -5,6 +5,7 @@ from typing import Any
 from uuid import uuid4
 
 from system_tests import test_released_bugs
+from system_tests.expected_failures import mark_open_bug, require_promise
 from system_tests.gateway import Gateway
 from system_tests.support import SDK_PYTHON, Devnet, wait_until
 from system_tests.test_http import call_operation, sign_request, write_curl_config
@@ -13,6 +14,20 @@ from system_tests.test_streams import REJECTED_CODE, SUBMIT
 
 protocol_4_devnet = test_released_bugs.protocol_4_devnet
 ABSENCE = "does not exist; check its name"
+APPEND_AFTER_REJECTED_CREATION = """
+import contextlib, os
+from kiravale import *
+
+consortium = Consortium.read_files(os.environ["KIRAVALE_GENESIS"])
+with Client(consortium, Signer.read_key_file(os.environ["KIRAVALE_KEY"])) as client:
+    creation = [StreamUpdate("absent", may_create=True), StreamUpdate("@member-1/foreign", 0)]
+    with contextlib.suppress(StreamRejectedError):
+        client.submit(Record(EntryKind.PAYMENT_RELEASE, "T", b"x", streams=creation))
+    assert client.get_stream("absent").version == 0
+    with contextlib.suppress(FormatError):
+        append = [StreamUpdate("absent")]
+        client.submit(Record(EntryKind.PAYMENT_RELEASE, "T", b"x", streams=append))
+"""
 
 
 def get_version(devnet: Devnet, name: str) -> Any:
@@ -111,3 +126,9 @@ def test_the_client_guards_an_earlier_protocol_and_retries_outlast_the_activatio
     check_retries()
     devnet.run_failing_command(*SUBMIT, "--stream=BL-1", expected_code=REJECTED_CODE)
     assert [get_version(devnet, it) for it in ["old", "rows", "BL-1"]] == [1, 50, 0]
+
+
+@mark_open_bug("K1103")
+def test_no_append_creates_a_stream_after_a_rejected_creation(protocol_4_devnet: Devnet) -> None:
+    protocol_4_devnet.run_command(SDK_PYTHON, "-c", APPEND_AFTER_REJECTED_CREATION)
+    require_promise(get_version(protocol_4_devnet, "absent") == 0, "the append created the stream")
