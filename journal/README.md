@@ -175,6 +175,8 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Client tests that release 0.4.0 deleted or loosened](restored-client-tests.md)
 - [Review of the tests that changed after release 0.4.0](review-of-changed-tests-0.5.md)
 - [Review of the promises of release 0.4.0 in 0.5.0](review-of-the-promises-0.5.md)
+- [Review of the tests that changed after release 0.5.0](review-of-changed-tests-0.6.md)
+- [Other triggers of K1034, K1047 and K1046](other-triggers-of-the-wrong-answers.md)
 - [Checks of the stall fixes](checks-of-the-stall-fixes.md)
 - [Measurements of replaced code](figures-of-earlier-releases.md)
 - [Checks of release 0.5.0 after its last fix](final-checks-0.5.md)

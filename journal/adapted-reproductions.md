@@ -59,3 +59,10 @@ The same review found these, and they are not restored.
 | `audit verify` of unsynced blocks that are cut without a reboot | The status is 6 and no longer 1, as for a power loss. The case is removed |
 | `test_a_measured_handshake_extends_the_call_timeout`, `test_calls_on_a_retired_connection_still_count_as_transfers` | Removed with the Python client, with no successor. The Rust client's call timeout is a fixed 20 s |
 | K263 | Its simulated outage fell from 3.4 to 2.1 s with the product's constant. No run of real processes confirms that |
+
+## Release 0.6.0
+
+`deployment/direct_read_hides_disk_edit` takes the first file of `ledger/segments/`, which with `fault-injection` can be a `.synced` marker. A copy skips that suffix and prints the names.
+A model that wrote neither the copy nor the fix compared the two: nothing else differs, so it is as strict. The copy shows the bug with release 0.5.0, and passes with the fix. The original passed too.
+
+`original_directories_fork`, with its control, `mistyped_stream_moves_no_title` and `pooled_relay_changes_application_sessions` pass unchanged.

@@ -22,7 +22,7 @@ The cases of K1047, and most of K1034, ran on e48745ad, before the new BFT mode.
 
 No honest start was refused after any of these:
 
-- A SIGKILL at each of the four syncs of an advance, on up to three validators at once: 11 kills.
+- A SIGKILL at a sync of each of the four files of an advance, on up to three validators at once: 11 kills.
 - A return to 0.5.0 with a restore and a rotation there, and a second upgrade.
 - Three log volumes that are mounted after the start, and a vote in a substitute with and without a kill.
 - `reconstruct-log` on two of four validators, and `restore` into an emptied `/var/lib/kiravale`.
