@@ -13,6 +13,8 @@ GUARANTEE_ROWS = [line.split("|") for line in PAGE.splitlines() if line.startswi
 def test_every_guarantee_names_existing_tests() -> None:
     sources = "".join(path.read_text() for path in (REPOSITORY / "crates").rglob("*.rs"))
     test_names = set(re.findall(r"#\[(?:tokio::)?test\b.*\n\s*(?:async )?fn (\w+)", sources))
+    system_tests = "".join(path.read_text() for path in REPOSITORY.glob("system_tests/test_*.py"))
+    test_names |= set(re.findall(r"^def (test_\w+)", system_tests, re.MULTILINE))
     assert GUARANTEE_ROWS
     for row in GUARANTEE_ROWS:
         names = set(re.findall(r"`(\w+)`", row[3]))
