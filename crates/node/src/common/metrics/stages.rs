@@ -27,6 +27,7 @@ pub(crate) enum Stage {
     LeaderPacing,
     LeaderBuild,
     LeaderSync,
+    VoterHeader,
     VoterData,
     VoterValidity,
     VoterBuild,

@@ -45,11 +45,12 @@ struct BlockTrace {
     /// Unknown for an own proposal until it is built.
     height: Option<Height>,
     build_id: Option<BuildId>,
-    /// Known once it is built.
+    /// Unknown for an own proposal until it is built.
     hash: Option<Digest>,
     /// The arrival of its proposal or, at its leader, the start of its build.
     proposed_at: Instant,
     own_batch_count: usize,
+    has_header_vote: bool,
     /// The stage in progress, and its start.
     stage: Option<(Stage, Instant)>,
 }
@@ -131,6 +132,10 @@ impl<'a> StageTrace<'a> {
                     let transitions = [(Stage::LeaderSync, Some(Stage::VoterQuorum))];
                     self.advance_block(proposal.head, &transitions, ended_at);
                 }
+                Action::Send(_, Message::Attestation(attestation)) => {
+                    let transitions = [(Stage::VoterSync, Some(Stage::VoterQuorum))];
+                    self.advance_block(attestation.body.head, &transitions, ended_at);
+                }
                 Action::Send(_, message) => {
                     if let Some(vote) = message.get_vote().filter(|it| it.signer == self.own_index)
                     {
@@ -168,7 +173,8 @@ impl<'a> StageTrace<'a> {
     fn insert_proposal(&mut self, header: &Header, now: Instant) {
         let key = (header.parent, header.timestamp);
         if self.blocks.iter().all(|block| block.key != key) {
-            let block = BlockTrace::new(key, Some(header.height), Stage::VoterData, now);
+            let mut block = BlockTrace::new(key, Some(header.height), Stage::VoterData, now);
+            block.hash = Some(header.compute_hash());
             push_bounded(&mut self.blocks, block);
         }
     }
@@ -213,9 +219,19 @@ impl<'a> StageTrace<'a> {
                 (Stage::VoterSync, Some(Stage::VoterQuorum)),
             ],
             VoteKind::Commit | VoteKind::Finalize => &[(Stage::VoterSecondSync, None)],
+            VoteKind::Header => return self.record_header_vote(vote.digest, now),
             _ => return,
         };
         self.advance_block(vote.digest, transitions, now);
+    }
+
+    /// A header vote waits for no other stage, so the stage in progress continues.
+    fn record_header_vote(&mut self, hash: Digest, now: Instant) {
+        if let Some(block) = self.blocks.iter_mut().rfind(|block| block.hash == Some(hash))
+            && !std::mem::replace(&mut block.has_header_vote, true)
+        {
+            self.metrics.record_stage(Stage::VoterHeader, now - block.proposed_at);
+        }
     }
 
     fn advance_block(&mut self, hash: Digest, transitions: &[Transition], now: Instant) {
@@ -250,6 +266,7 @@ impl BlockTrace {
             hash: None,
             proposed_at: now,
             own_batch_count: 0,
+            has_header_vote: false,
             stage,
         }
     }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{BftProposal, OptimisticProposal, Recipient, RefusalReason};
+use kiravale_consensus::{Attestation, BftProposal, OptimisticProposal, Recipient, RefusalReason};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{
     BatchHeader, Block, BlockInputs, ChainState, MemberId, Request, Signed, View,
@@ -125,6 +125,34 @@ fn times_each_stage_of_an_ingress_and_a_voter_once() {
     assert_eq!(metrics.list_totals(), expected);
     assert!(fixture.trace.blocks.is_empty());
     assert!(fixture.trace.lanes.values().all(VecDeque::is_empty));
+}
+
+#[test]
+fn times_a_header_vote_beside_the_stages_that_an_attestation_ends() {
+    let metrics = StageMetrics::default();
+    let mut fixture = Fixture::new(&metrics);
+    fixture.receive_proposal(100, fixture.block.clone());
+    fixture.send_vote(123, VoteKind::Header);
+    fixture.send_vote(130, VoteKind::Header);
+    fixture.receive_batch(140);
+    fixture.build_block(145, 148);
+    let attestation = Attestation::from_vote(&fixture.sign_vote(VoteKind::Header, OWN_INDEX).body);
+    let message = Message::Attestation(fixture.consortium.sign(attestation, OWN_INDEX));
+    fixture.observe_action(150, Action::Send(Recipient::All, message));
+    let vote = Message::Vote(fixture.sign_vote(VoteKind::Finalize, OWN_INDEX));
+    fixture.observe_action(211, Action::Log(vote.into()));
+    fixture.send_vote(214, VoteKind::Finalize);
+
+    let expected = [
+        (Stage::VoterHeader, 1, 23),
+        (Stage::VoterData, 1, 40),
+        (Stage::VoterValidity, 1, 5),
+        (Stage::VoterBuild, 1, 3),
+        (Stage::VoterSync, 1, 2),
+        (Stage::VoterQuorum, 1, 60),
+        (Stage::VoterSecondSync, 1, 4),
+    ];
+    assert_eq!(metrics.list_totals(), expected);
 }
 
 #[test]
