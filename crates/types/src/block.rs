@@ -39,7 +39,7 @@ pub struct Header {
 pub struct BlockInputs {
     /// The new tips of the lanes that advance, in strictly increasing order of owner.
     pub tips: Vec<BatchId>,
-    /// The scheduled leader of the first nullified view since the parent proposal (B5).
+    /// The slot leader of the first term that has failed since the parent proposal (C8).
     pub failed_leader: Option<ValidatorIndex>,
     /// A handover, which becomes the block's first entry, or a seal, which becomes its last.
     pub system_entry: Option<Request>,

@@ -49,7 +49,7 @@ pub struct Member {
 pub struct ValidatorDescriptor {
     /// The key that signs votes and TLS handshakes.
     pub public_key: PublicKey,
-    /// The key of the verifiable random function (B6).
+    /// The key of the verifiable random function (C8).
     pub vrf_key: VrfPublicKey,
     /// `host:port` for other validators.
     #[borsh(skip)]

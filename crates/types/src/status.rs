@@ -23,7 +23,7 @@ pub struct Status {
     pub view: View,
     /// The sequencer, or the scheduled leader of `view` if that is known.
     pub leader: Option<ValidatorIndex>,
-    /// The VRF seed (B6).
+    /// The VRF seed (C8).
     pub seed: Digest,
     /// The cause of the last abort.
     pub last_abort: Option<AbortCause>,
@@ -127,7 +127,7 @@ pub struct PeerStatus {
     pub remaining_observation: Duration,
     /// Whether the committed ledger flags it (T2).
     pub is_flagged: bool,
-    /// Whether it is too far from a quorum to be scheduled as a leader (B5).
+    /// Whether it is too far from a quorum to lead a slot (C8).
     pub is_distant: bool,
     /// The next positions that it must serve correctly before the observer is Ready (S2).
     pub required_range: Option<PositionRange>,

@@ -9,7 +9,7 @@ use crate::{
     ValidatorSet, VrfProof,
 };
 
-/// B5: a smaller difference between round trips is no reason to rotate through fewer leaders.
+/// C8: a smaller difference between round trips is no reason to rotate through fewer leaders.
 const DISTANCE_TOLERANCE_MS: u32 = 10;
 
 /// The first entry of a BFT epoch that follows an abort (H1).
@@ -26,7 +26,7 @@ pub struct Handover {
 pub struct Seal {
     /// The sequencer of the next epoch (S5).
     pub sequencer: ValidatorIndex,
-    /// The proposer's VRF proof for view 0, whose output is the next seed (B6).
+    /// The proposer's VRF proof for view 0, whose output is the next seed (C8).
     pub seed_proof: VrfProof,
     /// One statement from every validator, in order of signer (S3).
     pub matches: Vec<Signed<LedgerMatch>>,
@@ -65,7 +65,7 @@ impl LedgerMatch {
 }
 
 impl Seal {
-    /// B5: returns the signers whose mean round trip to their nearest quorum is more than
+    /// C8: returns the signers whose mean round trip to their nearest quorum is more than
     /// [`DISTANCE_TOLERANCE_MS`] above the (f + 1)-th lowest.
     pub(crate) fn find_distant_validators(&self, validator_count: usize) -> ValidatorSet {
         let quorum = compute_quorum(validator_count);

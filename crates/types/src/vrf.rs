@@ -1,5 +1,5 @@
-//! The verifiable random function of B6: the hash of a BLS12-381 signature, which is unique for
-//! a key and an input.
+//! The verifiable random function that yields the seed of C8: the hash of a BLS12-381 signature, which is
+//! unique for a key and an input.
 
 use blst::BLST_ERROR;
 use blst::min_sig as bls;

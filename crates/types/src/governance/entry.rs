@@ -159,7 +159,7 @@ pub struct ProvenKey {
 pub struct ValidatorKeys {
     /// The key that signs votes and TLS handshakes.
     pub public_key: PublicKey,
-    /// The key of the verifiable random function (B6).
+    /// The key of the verifiable random function (C8).
     pub vrf_key: VrfPublicKey,
 }
 

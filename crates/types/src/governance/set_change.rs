@@ -22,7 +22,7 @@ pub struct SetChange {
     pub number: u64,
     /// The new set, in order of validator index.
     pub validators: Vec<SetMember>,
-    /// The proposer's VRF proof for view 0, whose output is the next seed (B6).
+    /// The proposer's VRF proof for view 0, whose output is the next seed (C8).
     pub seed_proof: VrfProof,
 }
 
