@@ -24,3 +24,40 @@ By reading. Tests that only gained lines were read as successors. Not read: the 
 | `store.rs`, `protocols.rs`, `seals.rs`, `compatibility.rs`, `migration.rs` | Stricter | The digest of 0.5.0's segments is kept for protocol 5, and each earlier case remains |
 | `member_ids.rs`, `file_faults.rs`, the console's tests, the helpers of the gateway, PostgreSQL and the API cluster | As strict | New names, threads and arguments, with the same conditions |
 | The conflict of votes in both checkers | Decided | A header vote conflicts with a header or notarize vote for another head, and a new test has a legal pair |
+
+## The consensus core, the kernel, the model and both simulators: a57658c5 to 0669a08b
+
+By reading every changed test, and each unchanged one that names a notarize vote or a branch counter. Each doubt was then run with the earlier fault or a stricter assertion.
+Not reviewed: the model's search, and the load simulator's machines. The mutants were read, and not run.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| **`ten_adjacent_leaders_with_late_empty_proposals…`** | **Weaker, and the system fails the earlier fault** | Its ten were adjacent in the slots' order, but recovery leaders follow a failure. `consecutive_leaders.rs` takes the leaders from a run in which every term fails. See the table below |
+| **The selector `next_leaders`, in workloads and strategies** | **Weaker** | At this commit `predict_leaders` named one of the three recovery leaders, so the other two were faulty only by chance |
+| **`view_that_a_needed_validator_gave_up…`** | **Its fault had moved** | The crash came 1 s earlier, so it was already known. At the earlier time the view misses the limit of 300 ms, and ends within 600 ms, when the crash is noticed. No document promises 300 ms. Both cases are now tests |
+| Each unchanged test that asserts "no notarize vote" through `find_last_vote` | Had become weaker, now as strict | It missed header votes, so a header vote for a forged, empty or unjustified proposal passed. The helper now includes them, and all pass |
+| `proposal_of_a_validator_that_does_not_lead_gets_no_vote` | Now stricter | It asserted only that the block does not commit, and now that it gets no vote |
+| `restart_under_load` | Decided in BFT mode, now as strict in optimistic mode | A planned stop of a leader costs one nullification, with the same limit on latency. The allowance had also applied to optimistic mode, which needs none |
+| `stalled_validator_costs_one_nullification_and_no_timeout` | Decided | One nullification replaces none. It stops each of the four validators, and adds that no timeout occurs |
+| `conflicting_stop_announcements_cost_one_term`, the false stop of a sequencer, `returning_validators.rs` | As strict | The same limits, for a heartbeat without a successor |
+| `sequencer_gains_no_time_by_an_abort`, `leader_keeps_its_term…` | Stricter | The same 1,400 ms now end with a vote for the handover, not with a nullify vote. The second forbids every timeout |
+| `handover_after_the_stall_of_a_voter…`, `next_leader_keeps_its_term…`, `equivocation_in_a_last_view…` | As strict | They lose only the counter of H4 and the early proposal |
+| `restart_after_a_proposal_in_a_late_view…`, `copied_proposal.rs`, `control_traffic.rs`, `assert_handover_outcome`, `nullification_does_not_cover…` | As strict | The victim follows the new leader |
+| `premature_timeouts_do_not_extend…` | As strict | Seven terms replace four to reach the same count of premature timeouts, with the same 3 s |
+| `block_that_extends_a_seal…`, `stop_after_seal_proposal`, `view_after_a_term_that_all_but_one…` | As strict | The added filters only reach the same state |
+| `batch_above_the_window_commits…` | Decided | The omission rule is deleted. The batch must still commit while only first views get proposals, now on a narrow link |
+| The load tests of lost draws and starved voters | Stricter | No seed is excused for its draws. The seeds that were chosen for a draw are now arbitrary, also in the signature flood |
+| The strategies | As strict | Each move on `first_vote` also has `attestation`, and header votes count as `first_vote` |
+| The simulator's invariants | Stricter | A header vote and a notarize vote of one view conflict, an attestation needs durable data, and a finalize vote needs a majority's attestations. A header vote for a head that nobody has built has no check of its init order |
+| The kernel's and the model's tests | As strict | Every earlier bound and mutation remains |
+| The mutants | As strict | The five deleted ones mutate deleted code. That of the empty proposal's head now names the model |
+
+The time to the next commit, with ten faulty validators of 31 on fast links, by the number of consecutive terms that they lead. Four seeds differ by under 60 ms.
+
+| Terms | 1 | 3 | 4 | 6 | 10 |
+|---|---|---|---|---|---|
+| Empty proposals, 350 ms late | 0.67 s | 1.67 s | 2.16 s | 3.17 s | **5.17 s** |
+| Heartbeats, and no proposal | 1.05 s | 2.06 s | 2.57 s | 3.59 s | **5.63 s** |
+| Crashed | 0.55 s | 0.58 s | 0.59 s | 0.62 s | 0.66 s |
+
+Release 0.5.0 met the 5 s with ten adjacent leaders, because a draw followed the first failure. That case is now an expected failure of K5.

@@ -156,7 +156,7 @@ fn proposal_that_omits_a_notarized_block_gets_no_vote() {
     }
 }
 
-/// C8.
+/// C8: they are the first candidates of the slots. In `consecutive_leaders.rs` they also lead the recovery terms.
 #[test]
 fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_limit() {
     run_with_settings(
@@ -255,19 +255,32 @@ fn premature_timeouts_do_not_extend_the_wait_for_a_stalling_leader() {
 /// B3: `c` alone has given the view up, and the quorum needs its vote.
 #[test]
 fn view_that_a_needed_validator_gave_up_ends_before_the_deadline() {
+    require_end_of_given_up_view(1000, Duration::from_millis(300));
+}
+
+/// The others count `down` among the possible voters until it has been silent for 500 ms.
+#[test]
+fn view_that_a_needed_validator_gave_up_ends_once_a_crash_is_noticed() {
+    require_end_of_given_up_view(0, Duration::from_millis(600));
+}
+
+fn require_end_of_given_up_view(outage_ms: u64, timeout: Duration) {
     run_bft(|script| {
         let [a, down, c, leader] = script.assign_roles();
+        script.run_for_ms(1000 - outage_ms)?;
         script.kill_node(down);
-        script.run_for(Duration::from_secs(1))?;
+        script.run_for_ms(outage_ms)?;
         script.drop_packets(move |packet| packet.destination == c && has_kind(packet, Propose));
         script.submit_new_request(a);
         script.wait_for_votes(&[a, leader], Notarize, Epoch(0))?;
         let nullify = Vote { kind: Nullify, epoch: Epoch(0), round: 1, digest: Digest::ZERO };
         let message = Message::Vote(script.sign(c, nullify));
         script.inject_message(c, &[a, leader], message);
-        script.run_until("view 1 ends", Duration::from_millis(300), |cluster| {
+        script.run_until("view 1 ends", timeout, |cluster| {
             cluster.get_status(a).is_some_and(|status| status.view > View(1))
-        })
+        })?;
+        assert_eq!(script.count_branch("nullify_timeout"), 0);
+        Ok(())
     });
 }
 

@@ -5,16 +5,18 @@ use std::rc::Rc;
 
 use kiravale_consensus::{Event, Heartbeat, Message, Phase, TermLength};
 use kiravale_simulator::{COMMIT_RESUME_TIMEOUT, NodeId, Violation};
-use kiravale_types::{AbortCause, Backoff, ComplaintCause, ValidatorIndex};
+use kiravale_types::{AbortCause, Backoff, ComplaintCause, Mode, ValidatorIndex};
 
 use crate::live_set_changes::{LINK_DELAY, run_distant};
 use crate::script::{Outcome, Script, run_bft, run_optimistic};
 use crate::single_submissions::SingleSubmissions;
 
 /// Stops `node` under load for `outage_ms`, and requires that no request is lost or waits for a timeout.
-/// The stop may end one term.
+/// In BFT mode the stop may end one term.
 fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outcome {
     let timeout_count = script.count_branch("nullify_timeout");
+    // Each validator counts the term, and `node` counts it again when it replays its log.
+    let max_new_count = if script.read_status(node).mode == Mode::Bft { 5 } else { 0 };
     let (mut load, nullified_count) =
         (SingleSubmissions::new(script.list_nodes()), script.count_branch("view_nullified"));
     load.run_for_ms(script, 500)?;
@@ -28,8 +30,7 @@ fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outc
     load.run_for_ms(script, outage_ms)?;
     script.start_node(node)?;
     load.require_all_commits(script)?;
-    // Each validator counts the term, and `node` counts it again when it replays its log.
-    assert!(script.count_branch("view_nullified") <= nullified_count + 5);
+    assert!(script.count_branch("view_nullified") <= nullified_count + max_new_count);
     assert_eq!(script.count_branch("nullify_timeout"), timeout_count);
     assert!(load.max_latency <= 9 * LINK_DELAY, "the highest latency is {:?}", load.max_latency);
     script.wait_for_phase(node, Phase::Voting)

@@ -25,7 +25,7 @@ pub type Outcome = Result<(), Violation>;
 /// With one view per term, each view has another leader.
 pub const TERM_LENGTHS: [TermLength; 2] = [TermLength::new(1), TermLength::DEFAULT];
 /// Every script runs with each of these seeds, which vary its latencies.
-const SEEDS: std::ops::Range<u64> = 0..4;
+pub const SEEDS: std::ops::Range<u64> = 0..4;
 /// The timeout of a step whose duration is not under test.
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -80,7 +80,11 @@ pub fn run_with_seed(
 /// Returns whether `packet` carries a vote, proposal or certificate of `kind`. `Notarize` includes
 /// header votes.
 pub fn has_kind(packet: &Packet, kind: VoteKind) -> bool {
-    packet.get_vote().is_some_and(|vote| vote.kind == kind || vote.kind.get_mark_kind() == kind)
+    packet.get_vote().is_some_and(|vote| is_of_kind(&vote, kind))
+}
+
+fn is_of_kind(vote: &Vote, kind: VoteKind) -> bool {
+    vote.kind == kind || vote.kind.get_mark_kind() == kind
 }
 
 /// Returns whether `packet` is from `node` and is not a heartbeat. Dropping these leaves the script
@@ -179,12 +183,13 @@ impl Script {
         });
     }
 
-    /// Returns the last message of `kind` that `node` signed and sent, delivered or not.
+    /// Returns the last message of `kind` that `node` signed and sent, delivered or not. `Notarize` includes
+    /// header votes.
     pub fn find_own_message(&self, node: NodeId, kind: VoteKind) -> Option<Message> {
         let is_own = |message: &&Message| {
             message
                 .get_vote()
-                .is_some_and(|vote| (vote.signer.as_usize(), vote.body.kind) == (node, kind))
+                .is_some_and(|vote| vote.signer.as_usize() == node && is_of_kind(&vote.body, kind))
         };
         let sent = self.sent.borrow();
         let packets = sent.iter().rev().filter(|packet| packet.source == node);
