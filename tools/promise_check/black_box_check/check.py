@@ -30,9 +30,12 @@ from black_box_check.overlapping import IdleFaults, OverlappingFaults
 from black_box_check.response_checks import ResponseChecker
 from black_box_check.sdk_checks import SdkChecker
 from black_box_check.sdk_load import SdkLoad
+from black_box_check.slow_machines import SLOW_MACHINE_FAULTS
 from black_box_check.workload import ClientKeys, Workload
 
 RANDOM_FAULT_COUNT = 5
+# Those of slow machines are not drawn, because they need at least five validators.
+NAMED_FAULTS = FAULTS | SLOW_MACHINE_FAULTS
 
 LoadFunction = Callable[[Workload, argparse.Namespace], Coroutine[None, None, None]]
 CheckFunction = Callable[[Iterable[Json]], Report]
@@ -61,20 +64,20 @@ def check_events(events: Iterable[Json]) -> Report:
 
 
 async def inject_faults(injector: FaultInjector, names: list[str]) -> None:
-    if edit_targets := [name.split(":")[1] for name in names if name not in FAULTS]:
+    if edit_targets := [name.split(":")[1] for name in names if name not in NAMED_FAULTS]:
         await injector.workload.write_large_payloads(
             max(map(edits.get_required_ledger_bytes, edit_targets))
         )
         # After one switch the first segment has passed a check, as old segments in production have.
         await injector.pause_processes()
     for name in names:
-        if injector.random.random() < 0.6 or name not in FAULTS:
+        if injector.random.random() < 0.6 or name not in NAMED_FAULTS:
             await injector.wait_for_optimistic_mode()
         await asyncio.sleep(injector.random.uniform(0, 1))
         print(f"{time.strftime('%H:%M:%S')} {name}", flush=True)
         await (
-            FAULTS[name](injector)
-            if name in FAULTS
+            NAMED_FAULTS[name](injector)
+            if name in NAMED_FAULTS
             else edits.edit_stored_file(injector, *name.split(":")[1:])
         )
         injector.client.record_event("scenario", name=name)
@@ -194,7 +197,7 @@ def parse_faults(text: str) -> list[str]:
     edit_names = [
         f"edit:{t}:{m}:{s}" for t in edits.TARGETS for m in edits.METHODS for s in edits.SCENARIOS
     ]
-    if unknown := set(text.split(",")) - {*FAULTS, *edit_names}:
+    if unknown := set(text.split(",")) - {*NAMED_FAULTS, *edit_names}:
         raise argparse.ArgumentTypeError(f"unknown faults {sorted(unknown)}")
     return text.split(",")
 
@@ -218,7 +221,9 @@ def run_check(run_load: LoadFunction, check_history: CheckFunction) -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument(
-        "--faults", type=parse_faults, help=f"of {', '.join(FAULTS)}, edit:TARGET:METHOD:SCENARIO"
+        "--faults",
+        type=parse_faults,
+        help=f"of {', '.join(NAMED_FAULTS)}, edit:TARGET:METHOD:SCENARIO",
     )
     parser.add_argument(
         "--batch-size", type=int, default=12, help="the largest batch of each of six writers"

@@ -18,7 +18,7 @@ from black_box_check.formats import Json, SigningKey
 CLONE_NEWNET, CLONE_NEWNS = 0x40000000, 0x20000
 VOLUME_SIZE = "size=2G"
 ROUTER_ADDRESS = "10.77.0.254"
-PEER_PORT, API_PORT = 7100, 7200
+PEER_PORT, API_PORT, METRICS_PORT = 7100, 7200, 7300
 MAX_VALIDATOR_COUNT = 64
 # With KIRAVALE_FIRST_PROTOCOL=5, BINARY is release 0.5.0, and an upgrade activates `kiravale`.
 FIRST_PROTOCOL = int(os.environ.get("KIRAVALE_FIRST_PROTOCOL", 6))
@@ -250,6 +250,7 @@ class Cluster:
         run_command([self.binary, "init", *options, "--key", self.get_key_path(host)])
         (host.data_directory / "config.toml").write_text(
             f'api_listen_address = "0.0.0.0:{API_PORT}"\n'
+            f'metrics_listen_address = "0.0.0.0:{METRICS_PORT}"\n'
         )
         self.write_fault_settings(host)
         if (
@@ -269,7 +270,11 @@ class Cluster:
             run_command(["sync", "-f", host.data_directory])
 
     def write_fault_settings(
-        self, host: Host, false_history: Json | None = None, **faults: object
+        self,
+        host: Host,
+        false_history: Json | None = None,
+        bandwidth_mbit_s: float | None = None,
+        **faults: object,
     ) -> None:
         """Only a build with the feature `fault-injection` reads this file, at its start and on
         SIGUSR1.
@@ -280,7 +285,8 @@ class Cluster:
             "loss_percent": LOSS_PERCENT,
         }
         links = dict.fromkeys(range(MAX_VALIDATOR_COUNT), link) if self.delay_ms else {}
-        settings = {"network": {"links": links}, "false_history": false_history} | faults
+        network = {"links": links, "bandwidth_mbit_s": bandwidth_mbit_s}
+        settings = {"network": network, "false_history": false_history} | faults
         (host.data_directory / "faults.new").write_text(json.dumps(settings))
         (host.data_directory / "faults.new").rename(host.data_directory / "faults.json")
         if host.process and host.has_signal_handler(

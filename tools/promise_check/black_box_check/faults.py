@@ -257,6 +257,9 @@ class FaultInjector:
         targets = self.choose_targets(self.get_fault_limit())
         self.kill_hosts(targets)
         await self.hold_fault(0, 2)
+        await self.start_with_empty_disks(targets)
+
+    async def start_with_empty_disks(self, targets: Sequence[Host]) -> None:
         for host in targets:
             await asyncio.to_thread(shutil.rmtree, host.data_directory)
             await asyncio.to_thread(self.cluster.initialize_directory, host)
@@ -444,8 +447,11 @@ class FaultInjector:
         await self.wait_for_voting()
         if action == Action.REMOVE_VALIDATOR:
             host.stop_process()
+        await self.publish_validator_sets()
+
+    async def publish_validator_sets(self) -> None:
         call = await self.client.send_call(
-            members[0], self.workload.keys.auditor, "validator-sets", {}
+            self.cluster.members[0], self.workload.keys.auditor, "validator-sets", {}
         )
         self.cluster.genesis_path.with_name("validator-sets.json").write_text(
             json.dumps(call["body"])
@@ -610,12 +616,7 @@ class FaultInjector:
         self.set_number += 1
         await self.wait_for_voting()
         await self.wait_for_activation()
-        call = await self.client.send_call(
-            members[-1], self.workload.keys.auditor, "validator-sets", {}
-        )
-        self.cluster.genesis_path.with_name("validator-sets.json").write_text(
-            json.dumps(call["body"])
-        )
+        await self.publish_validator_sets()
 
     async def wait_for_activation(self) -> None:
         def is_active(host: Host) -> bool:

@@ -31,6 +31,7 @@ from black_box_check.cluster import (
 )
 from black_box_check.faults import STATUS_INTERVAL_S, FaultInjector, prove_governance_key
 from black_box_check.formats import Json, SigningKey, decode_hex, encode_string
+from black_box_check.slow_machines import SLOW_LINK_MBIT_S, slow_down_processes
 from black_box_check.system_entries import Action, compute_proposal_id, decode_set_change
 from black_box_check.workload import REMOVABLE_MEMBER_INDEX
 
@@ -74,6 +75,7 @@ GROUPS = {
         "change_address",
     ],
     "features": ["change_quota", "reassign_stream", "replace_encryption_key"],
+    "slow": ["slow_processor", "slow_link"] * 2,
     "byzantine": ["byzantine"] * 5,
 }
 GOVERNANCE_NAMES = {
@@ -434,6 +436,25 @@ class OverlappingFaults:
                     for host in fault.hosts:
                         host.send_signal(number)
                     await asyncio.sleep(duration_s)
+            for host in fault.hosts:
+                self.client.record_event("unreachable", host=host.name, start=start)
+            self.locked_hosts -= set(fault.hosts)
+
+    async def inject_slow_processor(self, fault: Fault) -> None:
+        if self.lock_hosts(fault, self.random.randint(1, self.get_fault_limit())):
+            self.record_fault(fault)
+            await slow_down_processes(fault.hosts, fault.end)
+            self.locked_hosts -= set(fault.hosts)
+
+    async def inject_slow_link(self, fault: Fault) -> None:
+        """Do not combine it with `byzantine`, which replaces the same settings."""
+        if self.lock_hosts(fault, self.random.randint(1, self.get_fault_limit())):
+            self.record_fault(fault)
+            start = time.time()
+            for bandwidth_mbit_s in (SLOW_LINK_MBIT_S, None):
+                for host in fault.hosts:
+                    self.cluster.write_fault_settings(host, bandwidth_mbit_s=bandwidth_mbit_s)
+                await fault.end.wait()
             for host in fault.hosts:
                 self.client.record_event("unreachable", host=host.name, start=start)
             self.locked_hosts -= set(fault.hosts)

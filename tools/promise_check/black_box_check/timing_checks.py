@@ -177,6 +177,9 @@ def check_processes(history: History, report: Report) -> None:
         )
         report.require_condition(wait["check"], wait["is_done"], message)
         report.record_maximum(f"{wait['check']}_wait_s", wait["duration_s"])
+    if counts := [event["count"] for event in history.events["header_votes"]]:
+        report.require_condition("header_votes_occur", sum(counts), "no slow validator cast one")
+        report.record_maximum("header_vote_count", sum(counts), str(counts))
     failures = history.events["internal_failure"]
     report.require_condition(
         "no_internal_failure", not failures, f"{len(failures)} log lines such as {failures[:1]}"
