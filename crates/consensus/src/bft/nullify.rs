@@ -83,37 +83,39 @@ impl Bft {
     fn compute_deadline(&mut self, context: &Context) -> Option<Duration> {
         let (env, view) = (&context.env, self.current.view);
         let batch_since = self.update_batch_age(context);
-        let pending_since = self.current.pending_since?;
         let has_voted = self.get_last_notarize_vote(context).is_some();
         let timeout = self.backoff.get_timeout(env, has_voted);
+        let is_first_view = self.term.follows_failure && view == self.terms.get_first_view(view);
+        // Colluders can notarize a block of which only m - f honest validators hold the batches.
+        if is_first_view && self.get_notarized_state(context).is_none() {
+            self.term.started_at = env.get_time().min(self.term.entered_at + timeout / 2);
+        }
+        let pending_since = self.current.pending_since?.max(self.term.started_at);
         let proposal = self.select_proposal(context, view);
-        // Everyone has prepared the parent meanwhile, and the proposal is the first of three steps.
-        let is_proposal_due = proposal.is_none()
-            && self.term.follows_failure
-            && view == self.terms.get_first_view(view)
-            && !self.backoff.has_excess_failures(env);
-        if is_proposal_due {
+        // The proposal is the first of three steps, and an empty one needs no data.
+        if proposal.is_none() && is_first_view && !self.backoff.has_excess_failures(env) {
             return Some(pending_since + timeout / 2 + env.timing.get_vote_delay());
         }
         let proposed_at = proposal.and_then(|it| self.proposals.get_arrival(view, it.vote.signer));
         let times =
             [proposed_at, self.unfinalized_since, self.get_seal_since(context), batch_since];
-        let start = self.term.entered_at.max(env.peers.get_quorum_since().unwrap_or(pending_since));
+        let start = self.term.started_at.max(env.peers.get_quorum_since().unwrap_or(pending_since));
         let times = times.into_iter().flatten().map(|since| since.max(start));
         Some(times.fold(pending_since, Duration::min) + timeout)
     }
 
     /// Returns the time from which the oldest batch that a majority holds and no notarized block orders
     /// counts. A leader may inherit a backlog, and must only keep it from growing by a deadline.
-    ///
-    /// A validator whose builds trail the notarizations does not know what they order.
     fn update_batch_age(&mut self, context: &Context) -> Option<Duration> {
-        let Context { env, lanes, .. } = context;
+        let Context { env, lanes, chain, .. } = context;
         if !env.peers.has_quorum() {
             self.term.min_batch_age = Duration::MAX;
             return None;
         }
-        let since = lanes.get_oldest_pending_time(&self.get_notarized_state(context)?.cut);
+        // The inputs show what a block orders, so a leader gains nothing by delaying the builds.
+        let head = self.notarized_head.unwrap_or(chain.get_committed().head);
+        let (state, tips) = chain.tree.collect_unbuilt_tips(head)?;
+        let since = lanes.get_oldest_unordered_time(&state.cut, &tips);
         let age = since.map_or(Duration::ZERO, |since| env.get_time().saturating_sub(since));
         self.term.min_batch_age = self.term.min_batch_age.min(age);
         Some(since? + self.term.min_batch_age)

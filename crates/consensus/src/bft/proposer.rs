@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiravale_kernel::VoteMessage;
+use kiravale_kernel::{Parent, VoteMessage};
 use kiravale_types::{
     BatchId, Block, BlockInputs, ChainState, Digest, EntryKind, ValidatorSet, View, VoteKind,
 };
@@ -55,17 +55,28 @@ impl Bft {
         } else {
             View(view.0 - 1)
         };
-        let (parent, inputs) = self.select_inputs(context, (parent_view, view))?;
+        let is_first_view = self.term.follows_failure && view == self.terms.get_first_view(view);
+        let result = self.select_inputs(context, (parent_view, view));
+        // C10: the voters that hold the parent wait only half a deadline for a proposal.
+        if result.is_err()
+            && is_first_view
+            && let Ok(Parent::Block(head)) =
+                context.voter.find_attested_parent(&self.certificates, (parent_view, view))
+            && context.env.is_due(self.term.entered_at + context.env.timing.commit_timeout / 4)
+        {
+            context.env.count_branch("proposal_empty");
+            self.send_proposal(context, (parent_view, view), head, None);
+        }
+        let (parent, inputs) = result?;
         let are_views_failing = self.are_views_failing(context);
         let Context { env, lanes, chain, .. } = context;
         // C8: only a block can mark a failed leader.
         let has_mark = inputs.failed_leader.is_some() && self.current.pending_since.is_some();
         if inputs.tips.is_empty() && inputs.system_entry.is_none() && !has_mark {
             // The parent's finalization is usually on its way, and makes an empty view needless.
-            let is_due = self.term.follows_failure && view == self.terms.get_first_view(view);
             let delay = env.timing.quorum_round_trip + PROCESSING_MARGIN;
             let pending_since = self.current.pending_since.filter(|_| view == self.current.view);
-            if pending_since.is_some_and(|since| is_due || env.is_due(since + delay)) {
+            if pending_since.is_some_and(|since| is_first_view || env.is_due(since + delay)) {
                 env.count_branch("proposal_empty");
                 self.send_proposal(context, (parent_view, view), parent.head, None);
             }

@@ -142,13 +142,6 @@ impl LeaderSchedule {
         }
     }
 
-    /// Returns whether `validator` leads one of the slots.
-    pub fn is_slot_leader(&self, state: &ChainState, validator: ValidatorIndex) -> bool {
-        let first_views =
-            std::iter::successors(Some(View(1)), |&it| Some(self.terms.get_last_view(it).next()));
-        first_views.take(SLOT_COUNT).any(|view| self.get_slot_leader(state, view) == validator)
-    }
-
     /// Returns the leader of the slot of `view`. If every validator is marked, that is the one whose
     /// failure is oldest.
     pub fn get_slot_leader(&self, state: &ChainState, view: View) -> ValidatorIndex {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kiravale_types::{
     BatchId, Block, BlockDraft, BlockInputs, ChainState, Digest, Epoch, Header, Height, Timestamp,
-    ValidatorSet, View,
+    ValidatorIndex, ValidatorSet, View,
 };
 
 use crate::dissemination::Environment;
@@ -122,6 +122,25 @@ impl BlockTree {
     pub fn iter_ancestors(&self, hash: Digest) -> impl Iterator<Item = (Digest, &Header)> {
         let get_entry = |hash: Digest| Some((hash, &self.nodes.get(&hash)?.block.header));
         std::iter::successors(get_entry(hash), move |(_, header)| get_entry(header.parent))
+    }
+
+    /// Returns the highest built state at or below the block `hash`, and each lane's last tip above that
+    /// state. The result is `None` if one of those blocks is unknown.
+    pub fn collect_unbuilt_tips(
+        &self,
+        mut hash: Digest,
+    ) -> Option<(&Arc<ChainState>, BTreeMap<ValidatorIndex, BatchId>)> {
+        let mut tips = BTreeMap::new();
+        loop {
+            if let Some(state) = self.get_state(&hash) {
+                return Some((state, tips));
+            }
+            let block = self.get_block(&hash)?;
+            for tip in &block.inputs.tips {
+                tips.entry(tip.owner).or_insert(*tip);
+            }
+            hash = block.header.parent;
+        }
     }
 
     /// Iterates over the tips of the blocks that are in the vote log or are being built.

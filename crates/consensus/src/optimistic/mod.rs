@@ -285,8 +285,9 @@ impl Instance for Optimistic {
         self.prepare_blocks(context);
 
         // The wait for the seal is not the sequencer's doing.
-        let batch_since = context.lanes.get_oldest_pending_time(&context.chain.get_committed().cut);
-        let unordered_since = context.lanes.get_oldest_unordered_time(&self.proposed_tips);
+        let cut = &context.chain.get_committed().cut;
+        let batch_since = context.lanes.get_oldest_pending_time(cut);
+        let unordered_since = context.lanes.get_oldest_unordered_time(cut, &self.proposed_tips);
         self.pending_work = PendingWork {
             batch_since: batch_since.map(|since| since.max(self.started_at)),
             unordered_since: unordered_since.map(|since| since.max(self.started_at)),

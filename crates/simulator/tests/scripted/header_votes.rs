@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_consensus::{Announcement, BftProposal, Event, Message, ReconstructionError};
+use kiravale_consensus::{
+    Announcement, BftProposal, Event, Message, ReconstructionError, TermLength,
+};
 use kiravale_simulator::{Disk, NodeId, Payload, Settings, Violation};
 use kiravale_types::VoteKind::{Finalize, Header, Notarize, Propose};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::governance::GovernanceAction;
-use kiravale_types::{Digest, Epoch, Request, View, Vote};
+use kiravale_types::{BlockInputs, Digest, Epoch, Request, ValidatorIndex, View, Vote};
 
 use crate::governance::{pass_action, wait_for_set};
 use crate::invalid_blocks::{add_batch, build_draft, sign_batch};
 use crate::script::{
-    Outcome, Script, is_protocol_packet_from, run_bft, run_with_seed, run_with_settings,
+    Outcome, Script, has_kind, is_protocol_packet_from, run_bft, run_with_seed, run_with_settings,
 };
 
 /// Longer than every script.
@@ -230,4 +232,34 @@ fn reconstruction_accepts_donors_that_have_committed_the_block_since() {
             reconstruct_and_resume(script, nodes.split_at(donor_count))
         },
     );
+}
+
+/// C8: the recovery leader `z` names the leader of the next slot, which has led nothing yet.
+#[test]
+fn block_marks_only_the_leader_that_has_failed() {
+    for (slot, is_valid) in [(0, true), (1, false), (2, false)] {
+        run_with_settings(
+            7,
+            |settings| settings.parameters.pin_bft_mode = true,
+            |script| {
+                let order = script.list_leader_order(Epoch(0));
+                let (failed, named, observer) = (order[0], order[slot], order[6]);
+                script.kill_node(failed);
+                script.drop_packets(|packet| has_kind(packet, Propose));
+                script.submit_new_request(observer);
+                let view = TermLength::DEFAULT.get_last_view(View(1)).next();
+                script.wait_until("the term fails", |it| it.read_status(observer).view == view)?;
+                let z = script.read_status(observer).leader.unwrap().as_usize();
+                script.mark_faulty(z);
+                script.drop_packets(move |packet| is_protocol_packet_from(packet, z));
+                let failed_leader = Some(ValidatorIndex(named as u16));
+                let inputs = BlockInputs { failed_leader, ..BlockInputs::default() };
+                let now = script.read_wall_clock(z);
+                let block = script.inject_first_block(z, (View(0), view), now, inputs);
+                script.run_for_ms(300)?;
+                assert_eq!(script.has_committed(observer, &block), is_valid, "slot {slot}");
+                Ok(())
+            },
+        );
+    }
 }

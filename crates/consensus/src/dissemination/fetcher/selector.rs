@@ -18,18 +18,20 @@ pub(crate) struct HolderSelector {
     pub is_downloading: bool,
     /// What queues on narrow links add to the wait for an answer with batches.
     pub link_backlog: Duration,
+    own_index: ValidatorIndex,
     weak_quorum: usize,
     /// By peer, when the penalty for its unanswered requests has decayed to zero.
     penalties_expire_at: Vec<Duration>,
 }
 
 impl HolderSelector {
-    pub fn new(Config { committee, .. }: &Config) -> Self {
+    pub fn new(Config { committee, own_index, .. }: &Config) -> Self {
         Self {
             leader: None,
             is_urgent: false,
             is_downloading: false,
             link_backlog: Duration::ZERO,
+            own_index: *own_index,
             weak_quorum: committee.get_weak_quorum(),
             penalties_expire_at: vec![Duration::ZERO; committee.get_size()],
         }
@@ -50,7 +52,8 @@ impl HolderSelector {
     ///
     /// The first two requests go to one holder each. A small item is then asked of f + 1, so of an
     /// honest one. That many copies of batches would fill the link and make every later answer late.
-    /// While `is_urgent` holds, a small item is asked of f + 1 at once.
+    /// While `is_urgent` holds, a small item is asked of f + 1 at once. A leader skips the first two
+    /// requests for what its parent needs, because a holder that does not answer would cost its term.
     pub(super) fn select_holders(
         &self,
         peers: &Peers,
@@ -59,6 +62,9 @@ impl HolderSelector {
         request_count: u32,
         now: Duration,
     ) -> Vec<ValidatorIndex> {
+        let is_leading =
+            self.leader == Some(self.own_index) && !matches!(item, FetchItem::Batch(_));
+        let request_count = request_count + 2 * u32::from(is_leading);
         let (owner, leader, fan_out) = match item {
             FetchItem::Batch(id) => (Some(id.owner), None, 1),
             FetchItem::Chain(id, _) if self.is_downloading => (Some(id.owner), self.leader, 1),

@@ -228,13 +228,15 @@ impl Lanes {
         self.iter_oldest_pending_tips(|id| !cut.is_below(id)).map(|tip| tip.since).min()
     }
 
-    /// Returns since when an available batch has been uncommitted, and is above its lane's tip in `tips`.
+    /// Returns since when an available batch has been uncommitted, and is above `cut` and its lane's tip
+    /// in `tips`.
     pub fn get_oldest_unordered_time(
         &self,
+        cut: &Cut,
         tips: &BTreeMap<ValidatorIndex, BatchId>,
     ) -> Option<Duration> {
         let is_ordered = |id: &BatchId| {
-            !self.committed_cut.is_below(id)
+            !cut.is_below(id)
                 || tips.get(&id.owner).is_some_and(|tip| id.get_slot() <= tip.get_slot())
         };
         self.iter_oldest_pending_tips(is_ordered).map(|tip| tip.since).min()
