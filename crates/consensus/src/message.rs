@@ -174,6 +174,8 @@ pub struct Heartbeat {
     pub build_duration_ms: u32,
     /// The interval that its queueing delay calls for between blocks (F8).
     pub pacing_interval_ms: u8,
+    /// C7: the share of its recent time in which it did not get a processor.
+    pub lost_percent: u8,
     /// Its wall clock (R5).
     pub wall_clock: Timestamp,
     /// Its monotonic clock.

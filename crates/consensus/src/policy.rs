@@ -268,8 +268,12 @@ pub const SLOW_DISK_BLOCK_COUNT: u64 = 4;
 
 /// C1: how long a validator waits for its build before it votes for the header alone.
 pub const HEADER_VOTE_DELAY: Duration = ms(20);
-/// C1: how many blocks a header vote may be above the stored head.
-pub const MAX_HEADER_VOTE_LEAD: u64 = 128;
+/// C7: how many blocks a header vote may be above the stored head. A linearizable read can wait that long.
+pub const MAX_HEADER_VOTE_LEAD: u64 = 512;
+/// C7: the share of lost processor time below which a validator is fast, and from which it is slow.
+pub const SLOW_LOST_PERCENTS: [u8; 2] = [25, 55];
+/// The time constant of that share.
+pub const LOST_TIME_MEMORY: Duration = ms(700);
 /// C9: a block holds at most what its leader estimates that it can process in this time.
 pub const MAX_BLOCK_DURATION: Duration = ms(250);
 /// What the deadline leaves to one voter's slow disk, builder and link together.

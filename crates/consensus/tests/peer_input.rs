@@ -329,6 +329,7 @@ fn build_heartbeat(values: [u64; 32]) -> Heartbeat {
         quorum_round_trip_us: values[13] as u32,
         sync_duration_ms: values[19] as u32,
         build_duration_ms: values[22] as u32,
+        lost_percent: values[31] as u8,
         is_stopping: !values[31].is_multiple_of(8),
         can_seal: values[22] % 2 == 1,
         needs_all_votes: values[22] % 3 == 1,

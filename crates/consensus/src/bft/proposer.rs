@@ -29,6 +29,7 @@ impl Bft {
             && context.voter.can_cast(VoteKind::Propose, self.epoch, view.0)
             && view.0 - self.current.view.0 <= MAX_PIPELINE_DEPTH
             && !context.env.is_stopping
+            && !context.env.peers.is_far_behind(self.term.leader)
             && !self.is_leader_uncertain(context);
         if !is_proposer {
             return;

@@ -69,6 +69,9 @@ impl Bft {
         proposal: &Verified<BftProposal>,
         init_history: Option<&InitHistory>,
     ) -> Readiness<(JustifiedProposal, Arc<ChainState>)> {
+        if is_header_voter(context) {
+            return Err(NotReady::Pending);
+        }
         let BftProposal { head, ref block, vote, .. } = **proposal;
         let views @ (_, view) = proposal.get_views();
         if let Some(block) = block {
@@ -97,4 +100,9 @@ impl Bft {
         let is_valid = attesters.len() >= env.get_committee().get_weak_quorum();
         Ok((justified, chain.tree.resolve_block(env, lanes, head, holders, is_valid)?))
     }
+}
+
+/// C7: returns whether this validator only votes for headers. Its download brings the batches of a proposal.
+pub(super) fn is_header_voter(Context { env, voter, .. }: &Context) -> bool {
+    env.peers.is_far_behind(env.config.own_index) && voter.are_header_votes_permitted()
 }

@@ -4,6 +4,7 @@ use kiravale_kernel::Verified;
 use kiravale_types::{View, VoteKind};
 
 use super::Bft;
+use super::validation::is_header_voter;
 use crate::BftProposal;
 use crate::instance::Context;
 use crate::policy::{HEADER_VOTE_DELAY, MAX_HEADER_VOTE_LEAD};
@@ -95,6 +96,7 @@ impl Bft {
         let init_history = self.check_parent(context, proposal)?;
         self.check_timestamp(context, proposal, init_history.is_some())?;
         let result = self.check_block(context, proposal, init_history.as_deref());
+        let delay = HEADER_VOTE_DELAY * u32::from(!is_header_voter(context));
         let Context { env, chain, voter, .. } = context;
         let is_cast = match result {
             Ok((justified, built)) => voter.vote_notarize(env, justified, &built),
@@ -105,7 +107,7 @@ impl Bft {
                 let justified =
                     voter.check_header(&self.certificates, proposal, init_history.as_deref())?;
                 let is_cast = height <= chain.get_height().0 + MAX_HEADER_VOTE_LEAD
-                    && env.is_due(arrived_at + HEADER_VOTE_DELAY)
+                    && env.is_due(arrived_at + delay)
                     && voter.vote_header(env, justified);
                 is_cast.then(|| env.count_branch("header_vote_sent")).is_some()
             }

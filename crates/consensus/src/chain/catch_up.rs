@@ -8,6 +8,7 @@ use kiravale_types::{Header, Height, ValidatorIndex, ValidatorSet};
 use super::block_tree::MAX_DEPTH;
 use super::lag::{LagTrend, compute_stage, get_confirmed_height, is_quorum_committing};
 use super::live_path::LivePath;
+use super::shedding::should_shed;
 use crate::Action;
 use crate::dissemination::Environment;
 use crate::dissemination::peers::SyncStage;
@@ -23,6 +24,8 @@ pub(crate) struct CatchUp {
     /// The validators whose heartbeat has ever arrived, and this one.
     heard_count: usize,
     lag_trend: LagTrend,
+    /// C7.
+    is_shedding: bool,
     live_path: LivePath,
 }
 
@@ -39,9 +42,20 @@ impl CatchUp {
         self.is_active
     }
 
+    /// `holder_threshold` is `None` for the sequencer and before protocol 6, which need this validator's data.
+    pub fn update_shedding(&mut self, env: &mut Environment, holder_threshold: Option<usize>) {
+        self.is_shedding =
+            holder_threshold.is_some_and(|it| should_shed(env, self.is_shedding, it));
+        if self.is_shedding {
+            // Lost time shows only in late polls, and no batch sets a timer now.
+            env.is_due(env.get_time() + env.config.get_min_pacing_interval() / 2);
+        }
+    }
+
     /// Returns whether the stage has changed. `head` is the committed header.
     pub fn update_stage(&mut self, env: &mut Environment, head: &Header, is_voting: bool) -> bool {
         let stage = match compute_stage(env, head, is_voting, &mut self.lag_trend) {
+            _ if self.is_shedding => SyncStage::Downloading,
             // The lag is highest at the end of a download, and the stored batches now close it.
             SyncStage::Downloading if self.live_path.is_recovering() => SyncStage::Subscribed,
             stage => stage,
@@ -97,7 +111,8 @@ impl CatchUp {
             && heard_count < env.get_committee().get_quorum();
         // After a failure, the quorum may need every validator that is not behind, whatever f peers report.
         let is_congested = self.live_path.is_congested(env) && !env.fetcher.selector.is_urgent;
-        let is_bypassed = (is_behind || is_congested) && is_quorum_committing(env);
+        let is_bypassed =
+            self.is_shedding || ((is_behind || is_congested) && is_quorum_committing(env));
         env.fetcher.window.is_bypassed = is_bypassed;
         env.fetcher.selector.is_urgent &= !is_bypassed;
         env.fetcher.set_downloading(has_honest_source || is_connecting, env.get_time());

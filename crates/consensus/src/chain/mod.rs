@@ -6,6 +6,7 @@ mod catch_up;
 mod lag;
 mod live_path;
 mod pending;
+mod shedding;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -17,8 +17,8 @@ use crate::dissemination::fetcher::Fetcher;
 use crate::dissemination::flow::{BacklogMeter, Grants, Job, Slack};
 use crate::dissemination::peers::{Peers, Timing};
 use crate::policy::{
-    CONTROL_UPLINK_FRACTION, FETCH_DELAY, FETCH_MARGIN, MAX_CHAIN_BYTES, MAX_CONTROL_BYTES_PER_S,
-    MAX_LINK_BACKLOG, PROCESSING_MARGIN,
+    CONTROL_UPLINK_FRACTION, FETCH_DELAY, FETCH_MARGIN, LOST_TIME_MEMORY, MAX_CHAIN_BYTES,
+    MAX_CONTROL_BYTES_PER_S, MAX_LINK_BACKLOG, PROCESSING_MARGIN,
 };
 use crate::reindexing::Reindexing;
 use crate::{Action, Config, FetchItem, Message, Now, Recipient, Record, Route, SyncTicket};
@@ -49,6 +49,8 @@ pub(crate) struct Environment {
     deadline: Duration,
     /// The total time for which the core should have run and did not.
     suspended_duration: Duration,
+    /// C7: the recent fraction of the time by which polls were late, and the time of the last poll.
+    lost_fraction: (f64, Duration),
     is_poll_requested: bool,
     /// The ticket of the next [`Action::Sync`].
     next_ticket: SyncTicket,
@@ -73,6 +75,7 @@ impl Environment {
             actions: Vec::new(),
             deadline: now.monotonic,
             suspended_duration: Duration::ZERO,
+            lost_fraction: (0.0, now.monotonic),
             is_poll_requested: false,
             next_ticket: SyncTicket(0),
             is_sync_requested: false,
@@ -226,7 +229,17 @@ impl Environment {
         self.deadline.saturating_add(self.suspended_duration)
     }
 
+    /// C7: returns the recent share of the time in which the core should have run and did not. One long pause
+    /// counts little, because the clock stops during it.
+    pub fn get_lost_percent(&self) -> u8 {
+        (100.0 * self.lost_fraction.0) as u8
+    }
+
     pub fn begin_poll(&mut self) {
+        let (fraction, polled_at) = self.lost_fraction;
+        let [elapsed, lost] = [polled_at, self.deadline.max(polled_at)]
+            .map(|since| self.get_time().saturating_sub(since).div_duration_f64(LOST_TIME_MEMORY));
+        self.lost_fraction = ((fraction + lost) / (1.0 + elapsed), self.get_time());
         self.deadline = Duration::MAX;
     }
 

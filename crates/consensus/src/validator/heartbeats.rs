@@ -181,6 +181,7 @@ impl Validator {
             sync_duration_ms: saturate_ms(env.backlog.get_sync_duration(env.get_time())),
             build_duration_ms: saturate_ms(env.backlog.get_build_duration(env.get_time())),
             pacing_interval_ms: env.timing.pacing_interval.as_millis() as u8,
+            lost_percent: env.get_lost_percent(),
             wall_clock: env.now.wall,
             // Peers add the time for which they held it, which a pause here does not shorten.
             sent_at_us: (env.get_time() + env.get_suspended_duration()).as_micros() as u64,
