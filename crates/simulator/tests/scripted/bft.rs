@@ -193,12 +193,17 @@ fn quorum_that_needs_late_votes_keeps_committing() {
         script.kill_node(down);
         script.hold_packets(move |packet| packet.source == slow && packet.get_vote().is_some());
         script.set_request_rate(5.0);
-        for _ in 0..16 {
-            script.run_for_ms(1200)?;
-            script.release_packets(|_| true);
+        // Each vote is held for 1.2 to 1.3 s. These are the packets of the last 12 steps.
+        let mut step_counts = std::collections::VecDeque::from([0; 12]);
+        for _ in 0..300 {
+            script.run_for_ms(100)?;
+            let held_count = script.get_held_packets().len();
+            step_counts.push_back(held_count - step_counts.iter().sum::<usize>());
+            let mut due_indexes = 0..step_counts.pop_front().unwrap();
+            script.release_packets(|_| due_indexes.next().is_some());
         }
         assert!(script.get_max_height(&[a, b]).0 >= 3);
-        assert!(script.count_branch("timeout_premature") > 0);
+        assert!(script.count_branch("nullify_timeout") > 0);
         Ok(())
     });
 }

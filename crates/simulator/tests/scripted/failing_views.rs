@@ -21,7 +21,8 @@ fn measure_peak_item_count(script: &mut Script, node: NodeId, term_count: u64) -
 
 fn assert_items_are_bounded(script: &mut Script, node: NodeId) {
     let request = script.submit_new_request(node);
-    let [first, second] = [(); 2].map(|()| measure_peak_item_count(script, node, 100));
+    // The count reaches its bound within the first 200 terms.
+    let [_, first, second] = [(); 3].map(|()| measure_peak_item_count(script, node, 100));
     assert_eq!(script.find_position(node, &request.get_key()), None);
     assert!(second < first + 40, "the item count grew from {first} to {second}");
 }
