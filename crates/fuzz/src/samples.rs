@@ -137,6 +137,7 @@ pub fn build_messages(signer_count: usize) -> Vec<Message> {
             needs_all_votes: false,
             is_link_quiet: false,
             pacing_interval_ms: 20,
+            lost_percent: 0,
             wall_clock: Timestamp(1),
             sent_at_us,
             echo_us,
