@@ -6,6 +6,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 ## Consensus
 
 - [What the design takes from Abstract and Aliph, and where it departs](abstract-and-aliph.md)
+- [Agreed leaders and their timeouts](agreed-leaders.md)
 - [BFT mode: a leader per view, or a pipelined term](bft-terms.md)
 - [When a link leaves UDP](circuit-breaker.md)
 - [What counts as progress](commit-gap.md)
@@ -13,6 +14,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [A level-triggered core, and one vote type](consensus-core-structure.md)
 - [Five liveness gaps that a review of the first core found](core-liveness-review.md)
 - [The model check and the review of header votes](header-vote-model.md)
+- [A quorum orders, and a majority stores](header-votes.md)
 - [Ledger time and a fast clock](ledger-time.md)
 - [An owner evicted its own batches](owner-eviction.md)
 - [Reconstruction when only a majority stores](reconstruction-without-data.md)
