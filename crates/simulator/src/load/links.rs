@@ -21,6 +21,8 @@ use super::{LoadScheduler, Task};
 
 /// The queue of the router before a downlink.
 pub(super) const MAX_BUFFER_DELAY: Duration = Duration::from_millis(100);
+/// What streams keep in the queue of an emulated downlink: 4 ms each, for about ten of them.
+const EMULATED_STREAM_BACKLOG: Duration = Duration::from_millis(40);
 /// The pace of the uplink's scheduler, as a fraction of the link's speed.
 const UPLINK_UTILIZATION: f64 = 0.95;
 /// A validator has measured its link once that has had this backlog for [`MEASUREMENT_DURATION`].
@@ -87,8 +89,10 @@ pub(super) struct Links {
     /// fetched batches and catch-up, but an uplink has all batches in its first. Then an uplink has one for
     /// replies, and a downlink one per client.
     links: Vec<[SharedResource<Frame>; 2]>,
-    /// By validator: the transmission time of the batches on its uplink.
-    batch_backlogs: Vec<Duration>,
+    /// The transmission time of the queued batches, indexed as `links`.
+    batch_backlogs: Vec<[Duration; 2]>,
+    /// Whether the links are those of `kiravale bench` on one machine.
+    is_emulated: bool,
     /// By validator.
     meters: Vec<LinkMeterModel>,
     /// The transmission time of a byte. It is 0 on unlimited links.
@@ -145,7 +149,7 @@ impl Frame {
 }
 
 impl Links {
-    pub(super) fn new(workload: &Workload) -> Self {
+    pub(super) fn new(workload: &Workload, is_emulated: bool) -> Self {
         let topology = &workload.topology;
         let validators = topology.iter_validators();
         let list_delays =
@@ -162,7 +166,8 @@ impl Links {
                     [Vec::new(), uplink_weights.clone()].map(|it| SharedResource::new(1.0, it))
                 })
                 .collect(),
-            batch_backlogs: vec![Duration::ZERO; count],
+            batch_backlogs: vec![[Duration::ZERO; 2]; count],
+            is_emulated,
             meters: vec![LinkMeterModel::default(); count],
             byte_time_ns: workload.get_link_mbit_s().map_or(0.0, |mbit_s| 8e3 / mbit_s),
             delays: validators.clone().map(list_delays).collect(),
@@ -193,7 +198,18 @@ impl Links {
         now: Duration,
     ) -> Duration {
         self.get_backlog(LinkId { validator, is_uplink: true }, now)
-            .min(self.batch_backlogs[validator.as_usize()])
+            .min(self.batch_backlogs[validator.as_usize()][1])
+    }
+
+    /// Returns the queue that a datagram finds before the downlink `id`, without a limit.
+    pub(super) fn get_datagram_queue(&mut self, id: LinkId, now: Duration) -> Duration {
+        let backlog = self.get_backlog(id, now);
+        let batch_backlog = self.batch_backlogs[id.validator.as_usize()][0];
+        if self.is_emulated {
+            backlog.min(batch_backlog + EMULATED_STREAM_BACKLOG)
+        } else {
+            backlog
+        }
     }
 
     /// Returns `configured_rate` until the link of `validator` has been overloaded, and then its real rate.
@@ -232,17 +248,16 @@ impl Links {
     pub(super) fn enter_link(&mut self, id: LinkId, frame: Frame, scheduler: &mut LoadScheduler) {
         let now = scheduler.get_now();
         let (cost, validator_count) = (self.compute_cost(id, &frame), self.links.len());
-        if id.is_uplink && matches!(frame.content, Content::Batch(..)) {
-            self.batch_backlogs[id.validator.as_usize()] += cost;
+        if matches!(frame.content, Content::Batch(..)) {
+            self.batch_backlogs[id.validator.as_usize()][usize::from(id.is_uplink)] += cost;
         }
-        let link = self.get_link(id);
         if cost.is_zero() {
             return self.leave_link(id, frame, now, scheduler);
         }
         if frame.is_control() || frame.is_control_record() {
             let buffer_delay = if id.is_uplink { Duration::ZERO } else { MAX_BUFFER_DELAY };
-            let buffered_until = now + link.get_backlog(now).min(buffer_delay);
-            let time = link.preempt_queues(cost, now).max(buffered_until);
+            let buffered_until = now + self.get_datagram_queue(id, now).min(buffer_delay);
+            let time = self.get_link(id).preempt_queues(cost, now).max(buffered_until);
             return self.leave_link(id, frame, time, scheduler);
         }
         let queue_index = match if id.is_uplink { frame.destination } else { frame.source } {
@@ -262,7 +277,7 @@ impl Links {
             Content::Batch(.., due_at) if id.is_uplink => due_at,
             _ => Duration::ZERO,
         };
-        link.insert_item(queue_index, (cost, frame), get_rank, now);
+        self.get_link(id).insert_item(queue_index, (cost, frame), get_rank, now);
         self.schedule_wake_up(id, scheduler);
     }
 
@@ -288,9 +303,9 @@ impl Links {
     pub(super) fn poll_link(&mut self, id: LinkId, scheduler: &mut LoadScheduler) {
         let now = scheduler.get_now();
         while let Some(frame) = self.get_link(id).pop_finished(now, Frame::is_cancelled) {
-            if id.is_uplink && matches!(frame.content, Content::Batch(..)) {
+            if matches!(frame.content, Content::Batch(..)) {
                 let cost = self.compute_cost(id, &frame);
-                self.batch_backlogs[id.validator.as_usize()] -= cost;
+                self.batch_backlogs[id.validator.as_usize()][usize::from(id.is_uplink)] -= cost;
             }
             self.leave_link(id, frame, now, scheduler);
         }

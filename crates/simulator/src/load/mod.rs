@@ -165,7 +165,7 @@ impl Simulation {
         let mut env = Environment {
             scheduler: Scheduler::new(workload.seed),
             processors: Processors::new(settings, validator_count),
-            links: Links::new(&workload),
+            links: Links::new(&workload, settings.shared_machine),
             disk_idle_times: vec![Duration::ZERO; validator_count],
             ledger: SharedLedger::new(consortium.committee.clone(), arrivals.len()),
             requests: RequestFactory::new(consortium.clone()),
@@ -259,7 +259,7 @@ impl Simulation {
         let (now, env) = (self.env.get_now(), &mut self.env);
         if env.settings.shared_machine
             && frame.is_datagram()
-            && env.links.get_backlog(link, now) > MAX_BUFFER_DELAY
+            && env.links.get_datagram_queue(link, now) > MAX_BUFFER_DELAY
         {
             return env.scheduler.schedule_at(now + MAX_BUFFER_DELAY, Task::Drop(frame));
         }
