@@ -18,6 +18,7 @@ static ONE_SLOW: LazyLock<LoadReport> =
 
 /// K650.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "a target is missed")]
 fn outage_of_33_of_100_causes_no_halt_at_20_000_tx_s() {
     assert_no_halt(&run_scenario("machines_hundred_outage", 0.5, NOISY_MACHINES));
@@ -25,6 +26,7 @@ fn outage_of_33_of_100_causes_no_halt_at_20_000_tx_s() {
 
 /// K650.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "a target is missed")]
 fn outage_of_33_of_100_causes_no_halt_at_40_000_tx_s() {
     assert_no_halt(&run_scenario("machines_hundred_outage", 1.0, NOISY_MACHINES));
@@ -32,6 +34,7 @@ fn outage_of_33_of_100_causes_no_halt_at_40_000_tx_s() {
 
 /// K631.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "a target is missed")]
 fn ten_down_and_one_slow_carry_the_load() {
     assert_full_goodput(&ONE_SLOW.phases[3]);
@@ -40,6 +43,7 @@ fn ten_down_and_one_slow_carry_the_load() {
 
 /// K631. Phase 2 is healthy BFT mode.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "times that of healthy BFT mode")]
 fn one_slow_validator_adds_at_most_half_to_the_control_traffic() {
     let [healthy, stalled] = [2, 3].map(|index| ONE_SLOW.phases[index].control);
@@ -54,6 +58,7 @@ fn one_slow_validator_adds_at_most_half_to_the_control_traffic() {
 
 /// K631.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "a target is missed")]
 fn ten_down_and_three_slow_carry_the_load() {
     let report = run_scenario("machines_outage_with_three_slow", 1.0, VIRTUAL_MACHINES);
@@ -63,6 +68,7 @@ fn ten_down_and_three_slow_carry_the_load() {
 
 /// K631.
 #[test]
+#[ignore = "takes minutes, and up to 4 GB"]
 #[should_panic(expected = "a target is missed")]
 fn hub_outage_with_two_slow_validators_keeps_its_latency() {
     let report = run_scenario("hub_outage_with_slow", 1.0, ONE_MACHINE);
