@@ -283,6 +283,7 @@ impl Simulation {
             None => {}
         }
         while let Some((sender, byte_count)) = self.env.consumed_batches.pop() {
+            self.env.recorder.batch_bytes[id.validator.as_usize()] += byte_count as u64;
             if let Some(sender) = &mut self.processes[sender.as_usize()] {
                 sender.acknowledge_batch(id.validator, byte_count, &mut self.env);
             }

@@ -26,6 +26,8 @@ pub(super) struct Recorder {
     pub(super) branch_counts: BranchCounts,
     /// By validator: the signatures of control messages that its core has verified.
     pub(super) check_counts: Vec<u64>,
+    /// By validator: the bytes of the batches that it has received.
+    pub(super) batch_bytes: Vec<u64>,
     /// By request. `Duration::MAX` until it has a certificate.
     certificate_times: Vec<Duration>,
     certified_count: usize,
@@ -51,6 +53,7 @@ struct Sample {
     wire_bytes: Vec<[u64; 2]>,
     control_traffic: Vec<[u64; 2]>,
     check_counts: Vec<u64>,
+    batch_bytes: Vec<u64>,
     processor_times: Vec<[Duration; Thread::ALL.len()]>,
     /// The longest of any downlink, and of any uplink.
     link_backlogs: [Duration; 2],
@@ -58,7 +61,8 @@ struct Sample {
 
 impl Recorder {
     pub(super) fn new(validator_count: usize) -> Self {
-        Self { check_counts: vec![0; validator_count], ..Self::default() }
+        let zeros = vec![0; validator_count];
+        Self { check_counts: zeros.clone(), batch_bytes: zeros, ..Self::default() }
     }
 
     pub(super) fn is_complete(&self) -> bool {
@@ -162,6 +166,7 @@ impl Environment {
             wire_bytes: self.links.wire_bytes.clone(),
             control_traffic: self.links.control_traffic.clone(),
             check_counts: self.recorder.check_counts.clone(),
+            batch_bytes: self.recorder.batch_bytes.clone(),
             processor_times: self.processors.times.clone(),
             link_backlogs,
         };
@@ -285,6 +290,9 @@ impl Environment {
                 .collect(),
             downlink_mbit_s: list_link_rates(0),
             uplink_mbit_s: list_link_rates(1),
+            batch_mbit_s: (0..validator_count)
+                .map(|it| compute_mbit_s(last.batch_bytes[it] - first.batch_bytes[it]))
+                .collect(),
             link_backlogs_ms: last.link_backlogs.map(|backlog| 1e3 * backlog.as_secs_f64()),
             traffic: traffic.collect(),
             control: ControlRates {

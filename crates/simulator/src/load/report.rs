@@ -69,6 +69,8 @@ pub struct IntervalReport {
     pub validator_cores: Vec<f64>,
     pub downlink_mbit_s: Vec<f64>,
     pub uplink_mbit_s: Vec<f64>,
+    /// The batches that each has received, without downloaded blocks.
+    pub batch_mbit_s: Vec<f64>,
     /// At the end of the period: the longest of any downlink, and of any uplink.
     pub link_backlogs_ms: [f64; 2],
     /// By kind, from all senders: messages per second, and Mbit/s without headers and parity.

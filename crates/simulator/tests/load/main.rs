@@ -7,6 +7,7 @@ mod machine_model;
 mod overload;
 mod rotation;
 mod search;
+mod shedding;
 mod slow_machines;
 mod stalls;
 
