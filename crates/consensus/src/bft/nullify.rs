@@ -5,6 +5,7 @@ use std::time::Duration;
 use kiravale_types::VoteKind;
 
 use super::Bft;
+use super::validation::is_header_voter;
 use crate::instance::Context;
 
 impl Bft {
@@ -108,7 +109,7 @@ impl Bft {
     /// counts. A leader may inherit a backlog, and must only keep it from growing by a deadline.
     fn update_batch_age(&mut self, context: &Context) -> Option<Duration> {
         let Context { env, lanes, chain, .. } = context;
-        if !env.peers.has_quorum() {
+        if !env.peers.has_quorum() || is_header_voter(context) {
             self.term.min_batch_age = Duration::MAX;
             return None;
         }
