@@ -2,7 +2,7 @@
 //!
 //! - The previous term completed: a validator near a quorum leads. Three *slots* take turns, and the leader
 //!   of each is the first of its candidates that the ledger does not mark.
-//! - It failed: three *recovery leaders* take turns. They are fixed for the epoch and drawn from all
+//! - It failed, or an abort began the epoch: three *recovery leaders* take turns. They are fixed for the epoch and drawn from all
 //!   validators, so colluders can neither choose them nor wait for a position at which they lead in a row.
 //! - Those have failed too: the terms rotate through all validators, which reaches an honest one.
 
@@ -40,7 +40,7 @@ fn get_recovery_order(committee: &Committee, epoch: Epoch, seed: Digest) -> Vec<
     order
 }
 
-/// Returns all validators in the order of their chance to lead from `view` of `epoch`: its slot's leader, the
+/// Returns all validators in the order of their chance to lead from `view` of `epoch`: its leader, the
 /// one that follows its failure, and the other candidates of the slots in turn. The sequencer comes last.
 pub fn predict_leaders(
     committee: &Committee,
@@ -58,11 +58,20 @@ pub fn predict_leaders(
         leaders.extend(candidates.filter(|it| !leaders.contains(it)).min_by_key(is_sequencer));
     }
     let recovery_order = get_recovery_order(committee, epoch, status.seed);
-    let successor = select_recovery_leader(&recovery_order, first_term + 1, Some(leaders[0]));
-    if let Some(index) = leaders.iter().position(|it| *it == successor && !is_sequencer(it)) {
-        leaders[1..=index].rotate_right(1);
+    let follows_abort = first_term == 1 && epoch != committee.get_first_epoch();
+    let failed_leader = if follows_abort { get_sequencer(status.mode) } else { Some(leaders[0]) };
+    for offset in usize::from(!follows_abort)..2 {
+        let leader =
+            select_recovery_leader(&recovery_order, first_term + offset as u64, failed_leader);
+        if let Some(index) = leaders.iter().position(|it| *it == leader && !is_sequencer(it)) {
+            leaders[offset..=index].rotate_right(1);
+        }
     }
     leaders
+}
+
+fn get_sequencer(mode: Mode) -> Option<ValidatorIndex> {
+    if let Mode::Optimistic { sequencer } = mode { Some(sequencer) } else { None }
 }
 
 /// The next validator of `recovery_order` stands in for `failed_leader`.
@@ -99,6 +108,13 @@ pub(super) struct Failures {
 }
 
 impl Failures {
+    /// Returns those that precede term 1 of `epoch`. An abort counts as the failure of its sequencer, whose
+    /// neighbors are the slot leaders and may collude with it.
+    pub fn new_initial(committee: &Committee, committed: &ChainState, epoch: Epoch) -> Self {
+        let count = u64::from(epoch != committee.get_first_epoch());
+        Self { count, first_leader: get_sequencer(committed.mode) }
+    }
+
     /// Returns these failures and that of the next term. `leader` has led it, if that is known.
     pub fn add_failure(self, leader: Option<ValidatorIndex>) -> Self {
         let first_leader = if self.count == 0 { leader } else { self.first_leader };

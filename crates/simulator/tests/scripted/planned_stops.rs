@@ -38,9 +38,12 @@ fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outc
 
 #[test]
 fn stop_of_a_voter_or_the_sequencer_blames_nobody() {
-    for role in [0, 3] {
+    for is_sequencer in [false, true] {
         run_distant(4, |script| {
-            let node = script.assign_roles()[role];
+            let [a, b, _, sequencer] = script.assign_roles();
+            // The stop of the handover's leader ends one term, as in the next test.
+            let voter = if a == script.predict_handover_leader() { b } else { a };
+            let node = if is_sequencer { sequencer } else { voter };
             restart_under_load(script, node, 3000)?;
             let state = script.read_state(node);
             let cause = ComplaintCause::PlannedStop(ValidatorIndex(node as u16));
