@@ -23,6 +23,10 @@ impl Bft {
         if !self.has_remaining_quorum(context) {
             return Some("nullify_joined");
         }
+        // Its download delays what it hears, and a quorum that needs it would follow its vote.
+        if is_header_voter(context) {
+            return None;
+        }
         let start_at = self.term.entered_at + self.backoff.get_term_delay(&context.env);
         if let Some(reason) = self.find_leader_failure(context)
             && context.env.is_due(start_at)
@@ -109,7 +113,7 @@ impl Bft {
     /// counts. A leader may inherit a backlog, and must only keep it from growing by a deadline.
     fn update_batch_age(&mut self, context: &Context) -> Option<Duration> {
         let Context { env, lanes, chain, .. } = context;
-        if !env.peers.has_quorum() || is_header_voter(context) {
+        if !env.peers.has_quorum() {
             self.term.min_batch_age = Duration::MAX;
             return None;
         }
