@@ -108,6 +108,11 @@ impl Proposals {
             .filter(move |proposal| proposal.head == head)
     }
 
+    /// Returns whether any proposal for `view` or a later one is known.
+    pub fn has_proposal_since(&self, view: View) -> bool {
+        self.views.range(view..).any(|(_, proposals)| !proposals.is_empty())
+    }
+
     pub fn count_items(&self) -> usize {
         self.views.values().map(BTreeMap::len).sum()
     }
