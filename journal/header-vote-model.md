@@ -58,6 +58,9 @@ also catch an attestation before its sync and a majority that is one too small, 
 Five mutants of open views and successors went with their mechanisms. Two earlier ones survived the new core. A leader that dropped its own late proposal at a restart
 caused no timeout, so that mutant is deleted. A schedule that ignores flags is hidden by the voters' own check, which the mutant now removes instead.
 
+Of the other 114 mutants of the core and the kernel, two survived their named tests. An answer without ancestors now costs a download instead of a stall, so that test counts the fetched
+blocks. A reconstruction's mark that omits pipelined votes is caught by a test of the kernel.
+
 ## Review
 
 It found no fork, in the rules or in the code.
@@ -70,8 +73,9 @@ It found no fork, in the rules or in the code.
 | A faulty peer could make a set of protocol 5 log records that release 0.5.0 cannot decode | The core drops those messages |
 | A logged attestation with a signer out of range panicked at the start. The fuzzer found it | The record is refused |
 | The Python SDK and both checkers could not decode the new evidence | They can, and two test vectors cover it |
-| A faulty recovery leader can omit the mark of a failed slot leader, or mark an honest one. A slot and its recovery leader stay paired for the epoch, so two colluders can cost a deadline every three terms | Open, and stated in C8 |
+| A faulty recovery leader can omit the mark of a failed slot leader, or mark an honest one. A slot and its recovery leader stay paired for the epoch, so two colluders can cost a deadline every three terms | Only the failed slot's leader can be marked. The omission is open, and stated in C8 |
+| With f validators down and one shedding (C7), a due set change never committed, because a seal needs q builds | Nobody sheds while one is due |
 | A linearizable read still needs q validators that store the head, so it is as slow as the slowest of them | Open |
 
 The safety simulator passed 9,400 seeds with the new invariants: 1,800 with set changes, 1,500 with five validators and 700 with six. 65% of the general ones cast a header vote.
-The target `consensus` passed 2,500 mutated programs, `vote_log_records` 60,000 and `message` a million, without coverage guidance.
+Another 574 seeds passed with shedding forced on in a third of the validators for 30 s. The target `consensus` passed 2,500 mutated programs, `vote_log_records` 60,000 and `message` a million, without coverage guidance.

@@ -38,7 +38,10 @@ fn missing_chain_of_blocks_is_fetched_in_one_round_trip() {
         script.wait_until("a fetches", |script| !collect_fetched(script, a).is_empty())?;
         assert_eq!(collect_fetched(script, a).len(), 1);
         script.release_packets(|packet| is_fetch_from(packet, a));
-        script.wait_until("a commits", |script| script.get_max_height(&[a]).0 == CHAIN_LENGTH)
+        script.wait_until("a commits", |script| script.get_max_height(&[a]).0 == CHAIN_LENGTH)?;
+        // A download would also commit the chain, seconds later.
+        assert_eq!(script.count_branch("block_fetched"), CHAIN_LENGTH);
+        Ok(())
     });
 }
 
