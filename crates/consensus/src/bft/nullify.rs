@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiravale_types::VoteKind;
+use kiravale_types::{ValidatorSet, VoteKind};
 
 use super::Bft;
 use super::validation::is_header_voter;
@@ -48,12 +48,14 @@ impl Bft {
 
     /// Returns whether the validators that have not given up can still finalize in this term.
     fn has_remaining_quorum(&self, Context { env, .. }: &Context) -> bool {
-        let reachable = match env.peers.has_quorum() {
-            true => env.peers.get_alive(),
-            false => env.get_committee().iter_validators().collect(),
-        };
+        let (peers, quorum) = (&env.peers, env.get_committee().get_quorum());
+        let voters: ValidatorSet =
+            peers.get_alive().iter().filter(|&it| peers.is_voting(it)).collect();
+        let reachable = [voters, peers.get_alive()].into_iter().find(|it| it.len() >= quorum);
+        let reachable =
+            reachable.unwrap_or_else(|| env.get_committee().iter_validators().collect());
         let nullify_voters = self.certificates.get_nullify_voters(self.current.view);
-        reachable.difference(nullify_voters).len() >= env.get_committee().get_quorum()
+        reachable.difference(nullify_voters).len() >= quorum
     }
 
     /// A leader that has resigned or is silent still completes the views that it has proposed.
