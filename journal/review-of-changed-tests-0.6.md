@@ -61,3 +61,30 @@ The time to the next commit, with ten faulty validators of 31 on fast links, by 
 | Crashed | 0.55 s | 0.58 s | 0.59 s | 0.62 s | 0.66 s |
 
 Release 0.5.0 met the 5 s with ten adjacent leaders, because a draw followed the first failure. That case is now an expected failure of K5.
+
+## The same, after shedding and the recovery leaders of an abort
+
+| Test | Verdict | Reason |
+|---|---|---|
+| **`quorum_that_needs_late_votes_keeps_committing`** | **It no longer tests the backoff** | Each vote is now 1.2 s late, which is harsher. Its time had grown from 19.2 to 30 s, and is restored. The earlier bursts are a second test. Neither counts a premature timeout: in 90 s there are 69 timeouts, no backoff, and a commit only every 4 to 6 s. That is K650, with one validator down and one late of four |
+| `failing_views.rs` | Had become weaker, now stricter | It ignored the first 100 terms. The count does not ramp: over 500 terms it stays below 140, and with failing handovers it has peaks of up to 190 about once in 75 terms. Which items those are is unknown. The test now limits the first 200 terms to 200 items, and the growth to 20 in 200 more |
+| `stop_of_a_voter_or_the_sequencer_blames_nobody` | Had become weaker, now stricter | It avoided the handover's leader. It now stops each of the four, with the same limit on latency. Only that leader's stop may end a term |
+| Filters on `Notarize` or on any vote | Had become weaker, now as strict | `has_kind` matched header votes and mixed notarizations, but attestations passed. `Packet::get_vote` now includes them, and two filters that named the kind or the message are widened. All pass |
+| `scenario/faults.rs` | As strict | A crash at a notarize vote also occurs at a header vote. None is aimed at an attestation |
+| `missing_chain_of_blocks_is_fetched_in_one_round_trip` | Stricter | A download no longer satisfies it |
+| The six expected failures in `load/slow_machines.rs` | Unchanged, **but CI ignores them** | They need minutes and 4 GB |
+| Conflicting votes in both Python checkers | As strict | They follow T2, and a header and a notarize vote for one head remain legal |
+
+### Header votes on real processes
+
+The black-box check ran with seven validators, 15 ms links, streams, encrypted retries and imports. Slow validators ran for a quarter of the time, mostly on a link of half the load.
+
+| Core | Faults | Header votes | Result |
+|---|---|---|---|
+| Before shedding | `slow_quorum`, `attester_disks` | 455 | Pass. The longest pause is 1.6 s |
+| Before shedding | `attester_disks_kill_all`, `slow_quorum_rotation` | 561 | Every answer is right. **With two down and one slow, commits pause for 8.7 s** whenever the slow one is 128 blocks behind |
+| With shedding | `slow_quorum`, `attester_disks`, `slow_quorum_rotation` | 969 | Pass, 2.1 s |
+| With shedding | A restart of the slow validator, `slow_quorum_rotation`, `attester_disks_kill_all` | 797 | Pass, 2.7 s |
+| With shedding | 70 s of overlapping process, network, disk, governance and `slow` faults | Not counted | Pass, 2.5 s |
+
+These loads are below the 4.25 MB/s at which shedding starts. So they test the lead of 512 blocks, and not the shedding itself.

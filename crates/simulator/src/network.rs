@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kiravale_consensus::{Message, Route};
-use kiravale_types::{Batch, ValidatorIndex, Vote};
+use kiravale_types::{Batch, ValidatorIndex, Vote, VoteKind};
 use rand::RngExt;
 
 use crate::NodeId;
@@ -93,10 +93,12 @@ impl Packet {
         }
     }
 
-    /// Returns the statement of the vote, proposal, certificate or head that the packet carries.
+    /// Returns the statement of the vote, proposal, certificate or head that the packet carries. That of an
+    /// attestation is the notarize vote for its view and head.
     pub fn get_vote(&self) -> Option<Vote> {
         match self.get_message()? {
             Message::Head(head) => Some(head.votes.body),
+            Message::Attestation(it) => Some(it.body.to_vote(VoteKind::Notarize)),
             message => message.get_certified_vote().or(message.get_vote().map(|vote| vote.body)),
         }
     }

@@ -103,9 +103,8 @@ fn validators_that_enter_a_view_differently_agree_afterwards() {
     run_with_each_term_length(|script, terms| {
         let [a, b, c, z] = script.assign_roles();
         let ends_view_1 = |packet: &Packet| {
-            packet
-                .get_vote()
-                .is_some_and(|vote| vote.round == 1 && matches!(vote.kind, Notarize | Nullify))
+            (has_kind(packet, Notarize) || has_kind(packet, Nullify))
+                && packet.get_vote().unwrap().round == 1
         };
         script.hold_packets(ends_view_1);
         script.submit_new_request(a);
@@ -185,6 +184,24 @@ fn ten_adjacent_leaders_with_late_empty_proposals_delay_no_commit_beyond_the_lim
     );
 }
 
+/// B7: no heartbeat shows the delay, and the votes of `slow` arrive together every 1.2 s.
+#[test]
+fn quorum_that_needs_votes_in_bursts_keeps_committing() {
+    run_bft(|script| {
+        let [a, b, slow, down] = script.assign_roles();
+        script.kill_node(down);
+        script.hold_packets(move |packet| packet.source == slow && packet.get_vote().is_some());
+        script.set_request_rate(5.0);
+        for _ in 0..16 {
+            script.run_for_ms(1200)?;
+            script.release_packets(|_| true);
+        }
+        assert!(script.get_max_height(&[a, b]).0 >= 3);
+        assert!(script.count_branch("nullify_timeout") > 0);
+        Ok(())
+    });
+}
+
 /// B7: no heartbeat shows the delay, so each view is notarized only after two have given it up.
 #[test]
 fn quorum_that_needs_late_votes_keeps_committing() {
@@ -195,7 +212,7 @@ fn quorum_that_needs_late_votes_keeps_committing() {
         script.set_request_rate(5.0);
         // Each vote is held for 1.2 to 1.3 s. These are the packets of the last 12 steps.
         let mut step_counts = std::collections::VecDeque::from([0; 12]);
-        for _ in 0..300 {
+        for _ in 0..192 {
             script.run_for_ms(100)?;
             let held_count = script.get_held_packets().len();
             step_counts.push_back(held_count - step_counts.iter().sum::<usize>());

@@ -86,7 +86,10 @@ fn resent_certificates_do_not_grow_with_the_unfinalized_views() {
         let certificate_count = Rc::new(Cell::new(0));
         let counter = certificate_count.clone();
         script.drop_packets(move |packet| {
-            let is_certificate = matches!(packet.get_message(), Some(Message::Certificate(_)));
+            let is_certificate = matches!(
+                packet.get_message(),
+                Some(Message::Certificate(_) | Message::Notarization(_))
+            );
             if is_certificate && (packet.source, packet.destination) == (0, 1) {
                 counter.set(counter.get() + 1);
             }

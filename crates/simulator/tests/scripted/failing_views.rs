@@ -21,10 +21,10 @@ fn measure_peak_item_count(script: &mut Script, node: NodeId, term_count: u64) -
 
 fn assert_items_are_bounded(script: &mut Script, node: NodeId) {
     let request = script.submit_new_request(node);
-    // The count reaches its bound within the first 200 terms.
-    let [_, first, second] = [(); 3].map(|()| measure_peak_item_count(script, node, 100));
+    // The count is mostly below 140. Failing handovers have peaks of 50 more, about once in 75 terms.
+    let [first, second] = [(); 2].map(|()| measure_peak_item_count(script, node, 200));
     assert_eq!(script.find_position(node, &request.get_key()), None);
-    assert!(second < first + 40, "the item count grew from {first} to {second}");
+    assert!(first < 200 && second < first + 20, "the item count grew from {first} to {second}");
 }
 
 fn recover_from_wrong_clock(script: &mut Script) -> Outcome {

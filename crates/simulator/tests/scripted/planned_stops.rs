@@ -12,11 +12,13 @@ use crate::script::{Outcome, Script, run_bft, run_optimistic};
 use crate::single_submissions::SingleSubmissions;
 
 /// Stops `node` under load for `outage_ms`, and requires that no request is lost or waits for a timeout.
-/// In BFT mode the stop may end one term.
+/// The stop may end one term in BFT mode, or if `node` would lead the handover.
 fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outcome {
     let timeout_count = script.count_branch("nullify_timeout");
+    let may_lead =
+        script.read_status(node).mode == Mode::Bft || script.predict_handover_leader() == node;
     // Each validator counts the term, and `node` counts it again when it replays its log.
-    let max_new_count = if script.read_status(node).mode == Mode::Bft { 5 } else { 0 };
+    let max_new_count = if may_lead { 5 } else { 0 };
     let (mut load, nullified_count) =
         (SingleSubmissions::new(script.list_nodes()), script.count_branch("view_nullified"));
     load.run_for_ms(script, 500)?;
@@ -38,12 +40,9 @@ fn restart_under_load(script: &mut Script, node: NodeId, outage_ms: u64) -> Outc
 
 #[test]
 fn stop_of_a_voter_or_the_sequencer_blames_nobody() {
-    for is_sequencer in [false, true] {
+    for role in 0..4 {
         run_distant(4, |script| {
-            let [a, b, _, sequencer] = script.assign_roles();
-            // The stop of the handover's leader ends one term, as in the next test.
-            let voter = if a == script.predict_handover_leader() { b } else { a };
-            let node = if is_sequencer { sequencer } else { voter };
+            let node = script.assign_roles()[role];
             restart_under_load(script, node, 3000)?;
             let state = script.read_state(node);
             let cause = ComplaintCause::PlannedStop(ValidatorIndex(node as u16));

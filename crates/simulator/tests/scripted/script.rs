@@ -78,7 +78,7 @@ pub fn run_with_seed(
 }
 
 /// Returns whether `packet` carries a vote, proposal or certificate of `kind`. `Notarize` includes
-/// header votes.
+/// header votes and attestations.
 pub fn has_kind(packet: &Packet, kind: VoteKind) -> bool {
     packet.get_vote().is_some_and(|vote| is_of_kind(&vote, kind))
 }
