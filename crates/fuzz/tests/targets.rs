@@ -47,6 +47,7 @@ define_tests! {
     ledger_files: 100,
     trade_index_file: 2000,
     range_import: 2000,
+    pack: 2000,
     governance_entry: 3000,
     validator_sets_file: 2000,
     registry_view: 10_000,

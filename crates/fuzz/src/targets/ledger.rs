@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use arbitrary::Arbitrary;
-use kiravale_ledger::{Ledger, LedgerSource, RangeHeader};
+use kiravale_ledger::{BlockBoundary, Ledger, LedgerSource, RangeHeader, VerifiedRange};
 use kiravale_types::encoding::{decode, encode};
 use kiravale_types::{Entry, Position, Request};
 
@@ -22,6 +22,9 @@ pub struct LedgerFileTarget(Vec<StoredFile>);
 
 /// The input is an encoded [`RangeHeader`] and the requests of its range.
 pub struct RangeTarget;
+
+/// The input is a pack from an object store.
+pub struct PackTarget;
 
 #[derive(Clone)]
 struct StoredFile {
@@ -128,6 +131,32 @@ impl Target for RangeTarget {
         let is_imported = ledger.import_range(range).is_ok();
         assert!(read_ledger(&ledger), "a read fails after an import");
         is_imported
+    }
+}
+
+impl Target for PackTarget {
+    fn build_seeds(&self) -> Vec<Vec<u8>> {
+        let (ledger, directory) = samples::create_ledger(5);
+        drop(ledger);
+        let source = LedgerSource::open(directory.path(), CONSORTIUM.committee.clone()).unwrap();
+        let start = BlockBoundary::new_genesis(&CONSORTIUM.committee);
+        let read_packs = |target_bytes| {
+            let mut scanner = source.scan_packs(&start, target_bytes).unwrap();
+            std::iter::from_fn(move || Some(scanner.read_pack(&mut |_| {}).unwrap()?.bytes.into()))
+        };
+        [1, 1 << 20].into_iter().flat_map(read_packs).collect()
+    }
+
+    fn process_input(&mut self, input: &[u8]) -> bool {
+        let start = BlockBoundary::new_genesis(&CONSORTIUM.committee);
+        let range = VerifiedRange::decode_pack(input.to_vec().into(), &CONSORTIUM.committee);
+        let Ok(range) = range else { return false };
+        if let Some(range) = range.resume_at(&start) {
+            let (mut ledger, _directory) = samples::create_ledger(1);
+            let _ = ledger.import_and_reopen(range);
+            assert!(read_ledger(&ledger), "a read fails after an import");
+        }
+        true
     }
 }
 

@@ -47,6 +47,7 @@ pub fn create_target(name: &str) -> Option<Box<dyn Target>> {
         "ledger_files" => Box::new(ledger::LedgerFileTarget::new()),
         "trade_index_file" => Box::new(trade_index::TradeIndexTarget::new()),
         "range_import" => Box::new(ledger::RangeTarget),
+        "pack" => Box::new(ledger::PackTarget),
         "peer_session" => Box::new(session::SessionTarget),
         "peer_stream" => Box::new(validator::PeerStreamTarget::new()),
         "peer_frame" => Box::new(validator::PeerFrameTarget::new()),

@@ -22,6 +22,7 @@ use super::block_codec::{
 use super::certificate_gaps::MAX_SKIPPED_CERTIFICATE_COUNT;
 use super::certificates::StoredHead;
 use super::layout::new_damage_error;
+use super::pack::load_frontier;
 use super::reader::MIN_ENTRY_BYTES;
 use super::scan::ScanStart;
 use super::segments::Segments;
@@ -110,11 +111,7 @@ impl RangeHeader {
     /// Verifies the certificates, the header chain, the inputs and the frontier.
     pub fn verify(self, committee: &Committee) -> Result<VerifiedHeader, Corruption> {
         let report_defect = |parent, reason: &str| Corruption::new_after(parent, 0, reason);
-        let mut hashes = self.frontier_hashes.iter().copied();
-        let frontier = Frontier::load(self.parent.entry_count, |_| hashes.next().ok_or(())).ok();
-        let frontier = frontier
-            .filter(|it| hashes.len() == 0 && it.compute_root() == self.parent.tree_root)
-            .ok_or_else(|| report_defect(&self.parent, "frontier_hashes do not match tree_root"))?;
+        let frontier = load_frontier(&self.parent, &self.frontier_hashes)?;
         let (mut parent, mut heads) = (&self.parent, self.heads.iter().peekable());
         let mut is_certified = false;
         for Block { header, inputs } in &self.blocks {

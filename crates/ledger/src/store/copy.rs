@@ -75,7 +75,7 @@ impl Ledger {
     }
 
     /// Imports `range`, and reopens the ledger if that has stored staged blocks.
-    fn import_and_reopen(&mut self, range: VerifiedRange) -> io::Result<()> {
+    pub fn import_and_reopen(&mut self, range: VerifiedRange) -> io::Result<()> {
         let (shared, end_offset) = (self.shared.clone(), range.end.offset);
         match self.import_range(range) {
             Ok(_) => return Ok(()),
