@@ -61,6 +61,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Checkpoints and archives from commit certificates](checkpoints.md)
 - [Look-ups on a cold ledger](cold-lookups.md)
 - [Unreadable blocks, and a lasting record of damage](damage-records.md)
+- [The ledger in an object store](object-store.md)
 - [Parallel look-ups](parallel-lookups.md)
 - [The deduplication index](deduplication-index.md)
 - [Calls that truncate, overwrite or delete](destructive-calls.md)

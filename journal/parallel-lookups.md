@@ -57,3 +57,22 @@ Moving the first look-up behind verification would have been simpler, but a retr
 The property test drives a ledger and a builder with `MemoryIndex` through batches of any age, forks, appends on another thread, checkpoints, merges, key replacements and repairs. It found
 K1091 in the reference. Of five mutations of the currency check it caught four. The fifth needs checkpoints between two look-ups of one build, and now has a unit test.
 
+## Measurements
+
+`cargo run --release -p kiravale-ledger --example lookup_benchmark -- DIRECTORY KIND COUNT`: one ledger, no signatures, and the index evicted every second. **The machine was busy,** with a load average of 60 to 160 on 32 processors,
+so only large ratios count. Each cell has both phases of one run, in requests a second. The old code is a57658c5 with the same program, less its prefetch.
+
+| Ledger | Index | Before | After |
+|---|---|---|---|
+| 6 million streams | Cached | 72,000, 69,000 | 116,000, 105,000 |
+| | Evicted | 8,200, 9,600 | 105,000, 104,000. Two later runs had 73,000 to 100,000 |
+| 30 million random ids | Cached | 142,000, 206,000 | 242,000, 255,000 |
+| | Evicted | 4,700, 14,900 | 180,000, 251,000 |
+
+The evicted rates exceed the disk's limit because a page that was read stays cached for the rest of that second. That matters most for the ids: their one large filter has 46 MB, or 11,000 pages. At 3 billion records about nine filters
+are not resident, and they total 6 GB. With none of that cached, the limit is 79,000 / 9 = 8,800 random ids a second. That was not measured.
+
+A wrong first measurement had 61,000 and 84,000 evicted ids for the old code: the paced merge had not finished, so every filter was still resident. The benchmark now waits for it.
+
+The builder's thread takes about 4 µs per update on that machine. Searching a page's bytes instead of decoding its 36 records removed about a tenth of the look-up threads' samples in the profile. Its gain in rate was below the noise.
+Waking one thread per task was a visible part of the caller's time, so the threads now wake each other. That gain was not measured alone.
