@@ -21,11 +21,11 @@ pub use common::false_history::FalseHistorySettings;
 pub use common::faults::FaultSettings;
 pub use common::process_limits::raise_open_file_limit;
 pub use monitoring::serve_plain_http;
-pub use operator::backup::{
-    BackupOptions, BackupReport, ConfigSource, RestoreReport, create_backup, restore_backup,
-};
+pub use operator::backup::{BackupOptions, BackupReport, create_backup};
 pub use operator::doctor::{Finding, Severity, diagnose_validator};
+pub use operator::object_backup::{create_object_backup, restore_object_backup};
 pub use operator::reconstruction::reconstruct_vote_log;
+pub use operator::restore::{ConfigSource, RestoreOptions, RestoreReport, restore_backup};
 pub use operator::stored_ledger::{StoredLedger, UnknownEnd};
 pub use operator::upgrade::{
     execute_activated_binary, prepare_upgrade, stage_binary, withdraw_binary,

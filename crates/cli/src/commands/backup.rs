@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kiravale_node::{
-    BackupOptions, BackupReport, ConfigSource, DataDirectory, RestoreReport, create_backup,
-    restore_backup,
+    BackupOptions, BackupReport, ConfigSource, DataDirectory, RestoreOptions, RestoreReport,
+    create_backup, create_object_backup, restore_backup, restore_object_backup,
 };
+use kiravale_objects::Bucket;
 use kiravale_types::key_file::read_key_file;
 
 use super::init::KeyDirectoryArgument;
 use super::stored_history::{PrefixArgument, print_warnings};
+use crate::arguments::BackupLocation;
 use crate::output::{create_byte_progress_bar, print_line, quote_path};
 
 #[derive(clap::Args)]
@@ -21,9 +23,9 @@ pub struct BackupArguments {
     /// The validator's data directory. The validator may run
     #[arg(long, value_name = "DIR")]
     data_directory: PathBuf,
-    /// An absent or empty directory, or an earlier backup, which is then extended
-    #[arg(long, value_name = "DIR")]
-    output: PathBuf,
+    /// An absent or empty directory or s3://BUCKET/PREFIX, or an earlier backup, which is then extended
+    #[arg(long, value_name = "DIR|URL")]
+    output: BackupLocation,
     /// The most to read per second, so that the validator's disk stays responsive
     #[arg(long, value_name = "MB", default_value = "200")]
     max_mb_s: NonZeroU32,
@@ -39,8 +41,8 @@ pub struct BackupArguments {
 #[derive(clap::Args)]
 pub struct RestoreArguments {
     /// The output of `kiravale backup`, or a snapshot of a data directory or of its `ledger`
-    #[arg(long, value_name = "DIR")]
-    backup: PathBuf,
+    #[arg(long, value_name = "DIR|URL")]
+    backup: BackupLocation,
     /// The data directory of a stopped validator, or an absent or empty directory
     #[arg(long, value_name = "DIR")]
     data_directory: PathBuf,
@@ -59,15 +61,15 @@ pub struct RestoreArguments {
 pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
     kiravale_node::execute_activated_binary(&arguments.data_directory)?;
     let create_handler = || create_progress_handler(1e6 * f64::from(arguments.max_mb_s.get()));
-    let BackupReport { header, warnings } = create_backup(
-        &arguments.data_directory,
-        &arguments.output,
-        BackupOptions {
-            accepts_prefix: arguments.prefix.accept_prefix,
-            verifies_all: arguments.verify_all,
-        },
-        create_handler,
-    )?;
+    let (path, output) = (&arguments.data_directory, &arguments.output);
+    let options = BackupOptions {
+        accepts_prefix: arguments.prefix.accept_prefix,
+        verifies_all: arguments.verify_all,
+    };
+    let BackupReport { header, warnings } = match output.parse_url()? {
+        Some(url) => create_object_backup(path, &Bucket::connect(url)?, options, create_handler)?,
+        None => create_backup(path, &output.0, options, create_handler)?,
+    };
     print_warnings(&warnings);
     print_line(format_args!(
         "The backup holds {} verified entries, up to height {}. It does not hold the validator's key.",
@@ -78,15 +80,18 @@ pub fn back_up_ledger(arguments: &BackupArguments) -> Result<()> {
 pub fn restore_ledger(arguments: &RestoreArguments) -> Result<()> {
     let key = arguments.key.as_deref().map(read_key_file).transpose()?;
     let (backup, path) = (&arguments.backup, &arguments.data_directory);
+    let options = RestoreOptions {
+        data_path: path,
+        placement: key.as_ref().map(|key| arguments.key_directory.place_key(key, path)),
+        genesis_path: arguments.genesis.as_deref(),
+        accepts_prefix: arguments.prefix.accept_prefix,
+    };
+    let create_handler = || create_progress_handler(f64::INFINITY);
     let RestoreReport { header, warnings, replaced_paths, config_source, is_role_unknown } =
-        restore_backup(
-            backup,
-            path,
-            key.as_ref().map(|key| arguments.key_directory.place_key(key, path)),
-            arguments.genesis.as_deref(),
-            arguments.prefix.accept_prefix,
-            create_progress_handler(f64::INFINITY),
-        )?;
+        match backup.parse_url()? {
+            Some(url) => restore_object_backup(&Bucket::connect(url)?, options, create_handler)?,
+            None => restore_backup(&backup.0, options, create_handler())?,
+        };
     print_warnings(&warnings);
     for path in replaced_paths {
         print_line(format_args!(

@@ -243,7 +243,11 @@ fn url_is_no_local_path() -> Result<()> {
     }
     for command in commands {
         let message = workspace.run_command_with_code(&command, 2);
-        assert_contains(&message, "expected a local path, found a URL");
+        let expected = match command.starts_with("backup") || command.starts_with("restore") {
+            true => "expected s3://BUCKET/PREFIX",
+            false => "expected a local path, found a URL",
+        };
+        assert_contains(&message, expected);
         assert!(!message.contains("password"), "{message}");
     }
     let output = workspace.build_command("ledger-id").env("KIRAVALE_GENESIS", URL).output()?;

@@ -2,6 +2,8 @@
 
 pub mod backup;
 pub mod doctor;
+pub mod object_backup;
 pub mod reconstruction;
+pub mod restore;
 pub mod stored_ledger;
 pub mod upgrade;

@@ -19,7 +19,7 @@ pub(super) const INCOMPLETE_FILE: &str = "backup-incomplete";
 /// It marks with this file a backup whose last run has completed.
 pub(super) const FINISHED_FILE: &str = "backup-finished";
 const VALIDATOR_REMEDY: &str = "Start its validator, and wait until it has caught up with a quorum";
-const BACKUP_REMEDY: &str = "Repeat `kiravale backup`";
+pub(super) const BACKUP_REMEDY: &str = "Repeat `kiravale backup`";
 
 /// The ledger of a data directory, a snapshot or a backup.
 pub struct StoredLedger {
@@ -39,7 +39,7 @@ pub struct StoredLedger {
 /// A stored ledger may lack certified entries, although nothing proves an edit.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct UnknownEnd(String);
+pub struct UnknownEnd(pub(super) String);
 
 impl UnknownEnd {
     /// The exit status of a command that fails with this error.

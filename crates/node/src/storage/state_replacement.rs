@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kiravale_ledger::{
     DirectoryKind, Disk, FileSystem, INDEX_DIRECTORY, SEGMENT_DIRECTORY, read_from_device,
 };
+use kiravale_objects::RequestError;
 use kiravale_types::Timestamp;
 
 use crate::DataDirectory;
@@ -26,6 +27,8 @@ const INSTALL_MARKER_FILE: &str = "restore-installing";
 const MAX_MARKER_BYTES: u64 = 255;
 /// The subdirectory of the segments in which a restore builds its ledger.
 const STAGING_DIRECTORY: &str = "restoring";
+/// Holds the URL of the backup, in that subdirectory, while its ledger is unfinished.
+const SOURCE_FILE: &str = "source";
 /// Each directory of a ledger, and its subdirectory that holds the new files until they are
 /// installed. The names differ, because several of these may be links to one directory.
 const STAGED_PARTS: [(&str, &str); 3] = [
@@ -39,25 +42,46 @@ const RESERVE_BYTES: usize = 32 << 10;
 
 /// Replaces the state in the locked `data_path` by the ledger that `build_ledger` creates below its
 /// argument. It returns that function's output, and the directories that hold the earlier state.
+///
+/// With `source_url`, a kill or a failed request leaves the unfinished ledger to the next call with that
+/// URL, whose `build_ledger` must verify it.
 pub(crate) fn replace_state<Output>(
     data_path: &Path,
+    source_url: Option<&str>,
     build_ledger: impl FnOnce(&Path) -> Result<Output>,
 ) -> Result<(Output, Vec<PathBuf>)> {
     let staging_path = get_staging_path(data_path);
-    remove_staged_files(data_path)?;
-    create_private_directory(&staging_path)?;
     let (disk, marker_path) = (Disk::default(), data_path.join(MOVE_MARKER_FILE));
+    let source_path = staging_path.join(SOURCE_FILE);
+    let is_resumed = source_url.is_some_and(|url| {
+        contains_link(&staging_path).is_ok_and(|it| !it)
+            && disk.has_content(&source_path, url.as_bytes()).unwrap_or(false)
+    });
+    if !is_resumed {
+        remove_staged_files(data_path)?;
+        create_private_directory(&staging_path)?;
+        source_url.map_or(Ok(()), |url| disk.replace_file(&source_path, url.as_bytes()))?;
+    }
     let result = build_ledger(&staging_path).and_then(|output| {
+        if source_url.is_some() {
+            remove_marker(&staging_path, SOURCE_FILE)?;
+        }
         distribute_staged_files(data_path)?;
         let aside_name = format!("{REPLACED_PREFIX}{}", Timestamp::read_system_clock());
         disk.replace_file(&marker_path, aside_name.as_bytes())?;
         Ok(output)
     });
-    if result.is_err() && remove_marker(data_path, MOVE_MARKER_FILE).is_ok() {
-        // The next restore removes what remains.
-        let _ = remove_staged_files(data_path);
-    }
-    let output = result.with_context(|| format!("nothing in {data_path:?} was replaced"))?;
+    let output = result.map_err(|error| {
+        let message = format!("nothing in {data_path:?} was replaced");
+        if error.is::<RequestError>() {
+            return error.context(format!("{message}; repeat the restore to resume it"));
+        }
+        if remove_marker(data_path, MOVE_MARKER_FILE).is_ok() {
+            // The next restore removes what remains.
+            let _ = remove_staged_files(data_path);
+        }
+        error.context(message)
+    })?;
     Ok((output, complete_replacement(data_path)?))
 }
 

@@ -4,12 +4,16 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use kiravale_node::{
-    BackupOptions, DataDirectory, Node, NodeConfig, create_backup, init_data_directory,
-    restore_backup,
+    BackupOptions, DataDirectory, Node, NodeConfig, RestoreOptions, create_backup,
+    init_data_directory, restore_backup,
 };
 use kiravale_types::SecretKey;
 
 use crate::fixture::{AUDITOR_SEED, Cluster};
+
+fn build_restore_options(data_path: &std::path::Path) -> RestoreOptions<'_> {
+    RestoreOptions { data_path, placement: None, genesis_path: None, accepts_prefix: false }
+}
 
 #[test]
 fn start_reports_an_edited_vote_log_and_a_deleted_ledger() {
@@ -59,7 +63,8 @@ fn start_completes_an_interrupted_restore() {
             "vote-log" => fs::write(&blocked_path, "").unwrap(),
             _ => fs::create_dir_all(blocked_path.join("lost+found")).unwrap(),
         }
-        let error = restore_backup(backup.path(), &path, None, None, false, |_| {}).unwrap_err();
+        let error =
+            restore_backup(backup.path(), build_restore_options(&path), |_| {}).unwrap_err();
         assert!(error.to_string().contains("the restore is incomplete"), "{error:#}");
         fs::rename(&blocked_path, path.join("unused")).unwrap();
         let error = create_backup(&path, &backup.path().join("new"), Default::default(), || |_| {})
@@ -118,6 +123,6 @@ fn restore_refuses_a_source_whose_linked_lock_is_held() {
     std::os::unix::fs::symlink(lock.path(), source.join("lock")).unwrap();
     lock.as_file().lock().unwrap();
     let error =
-        restore_backup(&source, &cluster.get_path(1), None, None, false, |_| {}).unwrap_err();
+        restore_backup(&source, build_restore_options(&cluster.get_path(1)), |_| {}).unwrap_err();
     assert!(error.to_string().contains("another process uses it"), "{error:#}");
 }

@@ -269,7 +269,7 @@ fn log_from_before_its_loss_is_outdated_although_its_clock_was_ahead() {
                     fs::create_dir_all(staging_path.join("ledger").join(name)).unwrap()
                 }))
             };
-            replace_state(&path, build_ledger).unwrap();
+            replace_state(&path, None, build_ledger).unwrap();
         } else {
             fs::remove_file(path.join(TOKEN_FILE)).unwrap();
             record_missing_log(&disk, &files, &log).unwrap();
