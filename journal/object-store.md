@@ -52,6 +52,8 @@ rclone's server ignores `If-None-Match`, so the tests' proxy enforces it. A run 
 One run of those tests hung. The first guess, a quadratic listing, was wrong: it took 0.2 s. A goroutine dump showed that with `--dir-cache-time=0` rclone's expiry timer had started 4 million goroutines and starved the request.
 The tests now restart the server after they edit its files.
 
+The library's HTTP client compiles TLS 1.2 into rustls. The validator, the clients and the gateway each select TLS 1.3 explicitly, so they do not offer it.
+
 ## Not built
 
 - `audit verify` and `--from` do not read a bucket. `backup` verifies one, but needs a data directory.

@@ -76,3 +76,13 @@ A wrong first measurement had 61,000 and 84,000 evicted ids for the old code: th
 
 The builder's thread takes about 4 µs per update on that machine. Searching a page's bytes instead of decoding its 36 records removed about a tenth of the look-up threads' samples in the profile. Its gain in rate was below the noise.
 Waking one thread per task was a visible part of the caller's time, so the threads now wake each other. That gain was not measured alone.
+
+**Four validators.** The reproduction at half its size, three million streams, one run each, with release builds without LTO:
+
+| | Load average | Of 20,000 offered | Longest commit gap | Switches |
+|---|---|---|---|---|
+| a57658c5 | About 20 | 1,440 a second | 7.5 s | 1 |
+| This change, on the consensus core of 0.5.0 | About 80 | 14,900 a second | 0.7 s | 0 |
+
+The disk's limit for four validators is about 20,000 without cache hits. **Not run, for lack of an idle machine:** the full size, 100,000 cached updates a second on a cluster, 30 million random ids on a cluster,
+the core of protocol 6, and the cost at the peak load of 31 validators.
