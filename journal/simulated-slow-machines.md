@@ -78,3 +78,46 @@ We had expected the socket to be the cause. It only turns a backlog into losses:
 
 The profile is flat. Copies of tasks took 9 to 11%, the event heap 3 to 7%, and no other function over 4%. The recipients of a batch now share one copy, and the kernel is charged once per
 64 packets. We did not time those alone. On a busy machine the hub takes 2 minutes, the 31 validators 4, and the 100 take 5 to 12. The short case above takes 45 s.
+
+## Protocol 6, before and after
+
+| Goodput in tx/s; p50 / p99 in ms; longest gap | 0.5.0 | Header votes alone | With shedding (C7) | The same, with [downloads on their own thread](simulated-download-thread.patch) | Target |
+|---|---|---|---|---|---|
+| Ten of 31 down, one slow | 14,094; 2.3 s | 19,244; 3.3 s | 36,937; 1,261 / 3,537; 1.1 s | 39,790; 710 / 3,072; 0.7 s | 40,000; p99 1,500 |
+| Its control Mbit/s, packets and checks, as multiples of healthy BFT mode | 3.2; 2.0; 0.2 | 2.8; 1.7; 0.2 | 1.2; 0.9; 0.6 | 1.1; 1.0; 0.9 | 1.5: **met** |
+| Three slow | 2,840; 8.0 s | 19,811; 7.4 s | 37,767; 1,383 / 2,851; 1.2 s | 39,500; 930 / 2,400; 1.2 s | The same |
+| The hub, p99 of phases 2 to 4 | 8,183; 9,707; 11,364 | 8,200; 11,820; 8,872 | 2,805; 1,699; 1,116 | 2,750; 2,065; 1,168 | 2,000; 1,500; 1,500 |
+| 33 of 100 down at 20,000 tx/s, gap and the last phase | 2.7 s | 2.8 s; 2,613 / 5,078 | 1.6 s; 1,892 / 2,982 | 2.6 s; 2,218 / 4,565 | 2.5 s; p99 1,500 |
+| The same at 40,000 tx/s | 3.6 s | Not run | Did not finish | Did not finish | The same |
+
+The collapse is gone, and **every p99 target but the hub's last is missed.** The model changed between the columns, as the table below says. The first two of the hub have the larger queue of streams.
+
+| What remains | Cause |
+|---|---|
+| The p99 with one slow validator | It takes about 3 s to shed for good. Over the next 37 s, with the patch, most seconds had a p99 of 1,000 to 1,450 and its lag stayed near 120 blocks |
+| The hub's gaps of 1 s | The term of a dead or shedding leader fails, and each round needs the votes of the slow validators. The terms of validator 14, an honest leader in Sao Paulo, fail too, which we did not trace |
+| The hub's p99 of 2.3 s in optimistic mode | It is confined to the first 3 s of the slowness, and all members have it. Not traced |
+| 100 validators | Announcements are 30 of the 50 Mbit/s of control traffic per validator. The calm phase already has a p99 of 3.6 s |
+
+| Error of the model | Wrong conclusion | State |
+|---|---|---|
+| One resend for control frames and batches | A slow validator's votes waited for megabytes | Fixed |
+| A whole download counted as the queue of an emulated downlink, where each stream has 4 ms | Honest terms failed in the hub, with gaps of 3.4 s | Fixed |
+| Downloads ran on the transport thread, and really have their own | A shedding validator stayed saturated | **The patch.** With it `two_slow_validators_of_a_quorum_shed_until_they_are_fast_again` fails: the term of validator 14 ends in its measured phase, which then has 89% of the load, for a limit of 90%. That was before validators that shed stopped running timers. Run it again, and then apply the patch |
+
+## Colluding leaders
+
+The sequencer and nine validators at fixed sites collude, on `search/world.toml` with 3 s of idle time and 4 s of load. Each cell has the seeds of 100 in which a request waited over 5 s, and the longest wait.
+
+| Strategy | 0.5.0 | Slots, then recovery leaders | Recovery leaders after an abort too | Cost of a colluder's term |
+|---|---|---|---|---|
+| `starved_voters` | 0; 3.3 s | 10; 7.5 s | **6; 5.8 s** | 1.1 s |
+| `omitted_lanes` | 0; 4.0 s | 1; 5.3 s | Not run | 0.9 s |
+| `stalling_leaders` | 0; 2.8 s | 1; 5.3 s | Not run | 0.6 s |
+| `late_proposals` | 1; 5.2 s | 0; 3.8 s | Not run | 0.6 s |
+
+**Agreed leaders are worse than draws under the first strategy.** An abort takes 2.3 s, so the third colluder in a row exceeds 5 s. In the third column an honest leader's term also failed in seeds 31, 45 and 48, which we did not trace.
+The first schedule restarted its count of failures at each notarized block, and 7 of 16 seeds had up to 10.8 s.
+
+Two searches of 960 and 1,440 strategies on seven validators, before shedding, found waits of 5.2 and 3.9 s. The first was 2.9 s after the change of the schedule. The search for benign faults, also before shedding, had no
+gap over 5 s in 311 seeds of up to 16 validators. Three of them missed the latency limit, all on full links of 2 Mbit/s (K10).

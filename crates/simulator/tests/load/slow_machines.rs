@@ -44,7 +44,6 @@ fn ten_down_and_one_slow_carry_the_load() {
 /// K631. Phase 2 is healthy BFT mode.
 #[test]
 #[ignore = "takes minutes, and up to 4 GB"]
-#[should_panic(expected = "times that of healthy BFT mode")]
 fn one_slow_validator_adds_at_most_half_to_the_control_traffic() {
     let [healthy, stalled] = [2, 3].map(|index| ONE_SLOW.phases[index].control);
     for (name, ratio) in [
