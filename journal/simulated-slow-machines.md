@@ -112,7 +112,7 @@ The sequencer and nine validators at fixed sites collude, on `search/world.toml`
 | Strategy | 0.5.0 | Slots, then recovery leaders | Recovery leaders after an abort too | Cost of a colluder's term |
 |---|---|---|---|---|
 | `starved_voters` | 0; 3.3 s | 10; 7.5 s | **6; 5.8 s** | 1.1 s |
-| `omitted_lanes` | 0; 4.0 s | 1; 5.3 s | Not run | 0.9 s |
+| `omitted_lanes` | 0; 4.0 s | 1; 5.3 s | 0; 4.2 s | 0.9 s |
 | `stalling_leaders` | 0; 2.8 s | 1; 5.3 s | Not run | 0.6 s |
 | `late_proposals` | 1; 5.2 s | 0; 3.8 s | Not run | 0.6 s |
 
