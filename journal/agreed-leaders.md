@@ -17,14 +17,16 @@ could least afford them. One agreed leader per term is cheap, but colluders know
 
 ## What it costs
 
-With ten static colluders in London and Frankfurt, the sequencer among them, over 100 seeds, before the fixes below:
+With ten static colluders in London and Frankfurt, the sequencer among them, and the strategy `starved_voters`, over 100 seeds:
 
-| Strategy | Waits over 5 s, protocol 5 | Protocol 6 | Longest wait |
+| Leader of the first term after an abort | Waits over 5 s | Commit gaps over 5 s | Longest wait |
 |---|---|---|---|
-| `starved_voters` | 0 | 10 | 3.3 s, now 7.5 s |
-| `omitted_lanes` | 0 | 1 | 4.0 s before |
+| Protocol 5: a draw | 0 | 0 | 3.3 s |
+| A slot leader, which is near the sequencer and was a colluder in 80 seeds | 9 | 4 | 7.6 s |
+| **A recovery leader** | 6 | 0 | 5.8 s |
 
-The abort takes 2.3 s, and a colluder's term 1.2 s, so three in a row exceed 5 s. That is a regression against the draw. Colluders that are chosen
+The abort takes 2.3 s, and a colluder's term 1.1 s, so three in a row exceed 5 s. That is a regression against the draw. A recovery leader is also further from a
+quorum, for one term after every abort. Colluders that are chosen
 after the schedule is known can always exceed it (K5). `predict_leaders` lists one recovery leader, so the workloads' `next_leaders` are two in a row for certain,
 and more by chance.
 
@@ -39,3 +41,11 @@ Every abort draws new recovery leaders, so colluders can try again at the pace o
 | A voter whose builds trailed ran no timer for omitted batches. A colluder that flooded the links kept its term for 8 s | The age of a batch follows the inputs of the notarized blocks, built or not |
 | The proposer after a failure could mark any slot leader | Only the leader of the failed term's slot. A colluding recovery leader can still omit the mark |
 | Faulty leaders can provoke a premature timeout, which doubles later deadlines | It counts only after more than three terms without a finalization |
+| After a restart within a term, a validator waited a whole deadline for a leader that was down, because it might have computed the wrong one. At a round trip of 450 ms, 11 of 22 real starts took over 5 s | It waits only if it has seen another validator's proposal. 6 of 48 then took over 5 s on a busy machine, and 1 of 24 with release 0.5.0. In the three that were traced, the leader was up and the request arrived late |
+| With f down, the nullify vote of one slow validator ends the term | A validator that only votes for headers only joins the others |
+
+## Open
+
+The count of failed terms is local history. A validator that restarts, or that sees a late notarization, can name another leader for several terms. A count that
+depends on the term's number alone would let colluders choose their position, and one from the last finalization would let them reset it. The remaining
+option is to report the count to the peers, and to adopt one that f + 1 report.

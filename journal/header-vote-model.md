@@ -75,7 +75,7 @@ It found no fork, in the rules or in the code.
 | The Python SDK and both checkers could not decode the new evidence | They can, and two test vectors cover it |
 | A faulty recovery leader can omit the mark of a failed slot leader, or mark an honest one. A slot and its recovery leader stay paired for the epoch, so two colluders can cost a deadline every three terms | Only the failed slot's leader can be marked. The omission is open, and stated in C8 |
 | With f validators down and one shedding (C7), a due set change never committed, because a seal needs q builds | Nobody sheds while one is due |
-| The count of failed terms is local history, so validators can name different leaders for several terms. With exactly a quorum, seed 200,063 of four validators missed the 5 s bound: 1 of 1,500 | Open. Counting only voting peers as the remaining quorum (C10) passed those 1,500 seeds, and leaves the disagreement |
+| The count of failed terms is local history, so validators can name different leaders for several terms. With exactly a quorum, seed 200,063 of four validators missed the 5 s bound: 1 of 1,500 | Only voting peers now count as the remaining quorum (C10), which passes those seeds. [The disagreement is open](agreed-leaders.md#open) |
 | A linearizable read still needs q validators that store the head, so it is as slow as the slowest of them | Open |
 
 The safety simulator passed 9,400 seeds with the new invariants: 1,800 with set changes, 1,500 with five validators and 700 with six. 65% of the general ones cast a header vote.
