@@ -1,6 +1,7 @@
 //! A validator's report of its own state.
 
 use std::ops::Deref;
+use std::time::Duration;
 
 use kiravale_proto::{decode_validator_index, v1};
 use kiravale_types::status::Status;
@@ -34,6 +35,9 @@ pub struct ValidatorStatus {
     /// bounds [`kiravale_proto::COMMIT_LATENCY_BOUNDS_MS`].
     #[serde(skip)]
     pub commit_latency_counts: Vec<u64>,
+    /// The time that it takes from a request's arrival to its certificate, if it reports that.
+    #[serde(skip)]
+    pub latency: Option<Duration>,
     /// The state of its consensus core, whose fields are also reached through [`Deref`].
     #[serde(flatten)]
     pub core: Status,
@@ -60,6 +64,7 @@ impl ValidatorStatus {
             block_clock: Timestamp(message.block_clock_ms.unwrap_or(message.wall_clock_ms)),
             directory_id: message.directory_id,
             commit_latency_counts: message.commit_latency_counts.clone(),
+            latency: message.latency_ms.map(|it| Duration::from_millis(it.into())),
             core: message.try_into()?,
         })
     }

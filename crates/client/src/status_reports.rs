@@ -1,10 +1,10 @@
-//! The validators' reports of readiness and overload, on which submissions choose among them (F2).
+//! The validators' reports of readiness, overload and latency, on which submissions choose among them (F2).
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kiravale_flow::{StatusReport, find_failure};
+use kiravale_flow::{DEFAULT_LATENCY, StatusReport, find_failure};
 use kiravale_types::ValidatorIndex;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -14,7 +14,7 @@ use crate::{Error, Phase, ValidatorClient};
 
 const REPORT_LIFETIME: Duration = Duration::from_millis(500);
 
-/// An overload makes all clients of a process ask at once, and each query may cost a connection. So
+/// An overload or a redirect makes all clients of a process ask at once, and each query may cost a connection. So
 /// they share recent reports. A failed query is not shared: its cause may be one client's key.
 #[derive(Default)]
 pub(crate) struct ReportCache(Mutex<HashMap<ValidatorIndex, (Instant, ReportCell)>>);
@@ -28,12 +28,20 @@ impl ReportCache {
             cells.retain(|_, (queried_at, _)| now < *queried_at + REPORT_LIFETIME);
             cells.entry(client.get_validator()).or_insert_with(|| (now, Arc::default())).1.clone()
         };
-        cell.get_or_try_init(|| query_report(client)).await.copied()
+        cell.get_or_try_init(|| client.get_status_report()).await.copied()
     }
 }
 
-pub(crate) async fn query_report(client: &ValidatorClient) -> Result<StatusReport, Error> {
-    let status = client.get_status().await?;
-    let is_ready = status.phase == Phase::Voting && find_failure(&status).is_none();
-    Ok(StatusReport { is_ready, is_overloaded: status.is_overloaded })
+impl ValidatorClient {
+    /// Returns the part of the validator's status that flow control acts on.
+    #[doc(hidden)]
+    pub async fn get_status_report(&self) -> Result<StatusReport, Error> {
+        let status = self.get_status().await?;
+        Ok(StatusReport {
+            is_ready: status.phase == Phase::Voting && find_failure(&status).is_none(),
+            is_overloaded: status.is_overloaded,
+            latency: status.latency.unwrap_or(DEFAULT_LATENCY),
+            round_trip: self.0.get_handshake_duration() / 2,
+        })
+    }
 }

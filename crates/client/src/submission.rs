@@ -12,7 +12,8 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use kiravale_flow::{
-    Action, ClientMessage, Demand, RefusalCause, Reply, StatusReport, Submitter, SubmitterConfig,
+    Action, ClientMessage, Demand, RefusalCause, Reply, RunningClock, StatusReport, Submitter,
+    SubmitterConfig,
 };
 use kiravale_proto::v1;
 use kiravale_types::{CommitCertificate, Committee, Request, Timestamp, ValidatorIndex};
@@ -27,7 +28,6 @@ use crate::rejected_predecessors::{
     PredecessorStates, WaitingRequest, WaitingRequests, look_up_predecessors,
 };
 use crate::rejections::{RejectionResolver, is_plausible};
-use crate::status_reports::query_report;
 use crate::token_refusals::TokenRefusals;
 use crate::verifier::SubmitReply;
 use crate::{Error, RefusalReason, RejectionReason, ValidatorClient};
@@ -45,6 +45,7 @@ pub(crate) struct SubmissionTask {
     /// Holds the pending requests that are not in `submitter`.
     key_renewal: KeyRenewal,
     clock_origin: Instant,
+    clock: RunningClock,
     /// The validator set that the indexes of `submitter` refer to.
     committee: Arc<Committee>,
     home_member: String,
@@ -52,6 +53,8 @@ pub(crate) struct SubmissionTask {
     home: ValidatorClient,
     /// Likewise, for [`Submitter::get_standby`].
     standby: Option<ValidatorClient>,
+    /// Likewise until the actions that follow its status, which may open a stream there.
+    last_queried: Option<ValidatorClient>,
     token_refusals: TokenRefusals,
     /// For each validator, the latest `expires_at` that it has called expired.
     expiry_claims: BTreeMap<ValidatorIndex, Timestamp>,
@@ -93,7 +96,7 @@ enum Event {
     ExpiryResolved(u64, Result<CommitCertificate, Error>),
     RejectionResolved(ValidatorIndex, u64, Option<Result<CommitCertificate, Error>>),
     Predecessors(PredecessorStates),
-    Status(ValidatorIndex, Option<StatusReport>),
+    Status(ValidatorClient, Option<StatusReport>),
     SetQueryEnded(ValidatorIndex),
 }
 
@@ -107,10 +110,12 @@ impl SubmissionTask {
             submitter: Submitter::new(build_config(&home, &committee)),
             key_renewal: KeyRenewal::new(reader.clone()),
             clock_origin: Instant::now(),
+            clock: RunningClock::default(),
             committee,
             home_member,
             home,
             standby: None,
+            last_queried: None,
             expiry_resolver: ExpiryResolver::new(reader.clone()).into(),
             rejection_resolver: RejectionResolver::new(reader.clone()).into(),
             rejection_queries: Queries::new(),
@@ -161,7 +166,7 @@ impl SubmissionTask {
                 },
             }
             self.follow_set_change();
-            let now = self.clock_origin.elapsed();
+            let now = self.read_clock();
             if batch_deadline.take_if(|deadline| *deadline <= now).is_some() {
                 for _ in 0..jobs.len() {
                     has_new_jobs = true;
@@ -175,15 +180,19 @@ impl SubmissionTask {
             }
             self.update_standby();
             actions.into_iter().for_each(|action| self.perform_action(action));
-            // A timer that fires early is harmless, so it is reset only to an earlier time.
+            self.last_queried = None;
             if let Some(deadline) =
                 self.submitter.get_deadline(now).into_iter().chain(batch_deadline).min()
-                && (!is_timer_set || self.clock_origin + deadline < timer.deadline())
+                && let Some(wake_at) = self.clock.schedule_wake(deadline)
             {
-                timer.as_mut().reset(self.clock_origin + deadline);
+                timer.as_mut().reset(self.clock_origin + wake_at);
                 is_timer_set = true;
             }
         }
+    }
+
+    fn read_clock(&mut self) -> Duration {
+        self.clock.read_time(self.clock_origin.elapsed())
     }
 
     /// Counts a tick, and returns a probe unless there was an outcome since the previous tick.
@@ -269,7 +278,7 @@ impl SubmissionTask {
     }
 
     fn handle_event(&mut self, event: Event) {
-        let now = self.clock_origin.elapsed();
+        let now = self.read_clock();
         match event {
             Event::Reply(validator, Ok(reply)) => {
                 self.token_refusals.clear();
@@ -312,8 +321,9 @@ impl SubmissionTask {
             Event::SetQueryEnded(validator) => {
                 self.set_query_targets.remove(&validator);
             }
-            Event::Status(validator, report) => {
-                self.submitter.handle_status(validator, report, now)
+            Event::Status(client, report) => {
+                self.submitter.handle_status(client.get_validator(), report, now);
+                self.last_queried = Some(client);
             }
         }
     }
@@ -421,7 +431,7 @@ impl SubmissionTask {
         tracing::debug!(%error, "stream of submissions failed");
         self.reader.pool.identity.last_failure.record_error(error);
         let committee = self.reader.pool.identity.consortium.get_committee();
-        if self.token_refusals.record_error(error, &committee, self.clock_origin + now) {
+        if self.token_refusals.record_error(error, &committee, Instant::now()) {
             self.fail_all_jobs(error);
         }
         // A server with a new key knows the set that names it, whereas a probe's target may lag.
@@ -541,9 +551,9 @@ impl SubmissionTask {
                 let is_shared = validator != self.home.get_validator()
                     && Some(validator) != self.submitter.get_standby();
                 let limit = 2 * pool.identity.config.response_timeout;
-                let report =
-                    timeout(limit, query_status(pool.select_validator(validator), is_shared));
-                let event = report.map(move |it| Event::Status(validator, it.ok().flatten()));
+                let client = pool.select_validator(validator);
+                let report = timeout(limit, query_status(client.clone(), is_shared));
+                let event = report.map(move |it| Event::Status(client, it.ok().flatten()));
                 self.status_queries.push(event.boxed());
             }
             Action::QueryOutcome { tag } => {
@@ -580,5 +590,9 @@ fn decode_refusal(reason: RefusalReason) -> RefusalCause {
 /// A query to the home validator or the standby also tests this client's own path, so it is not shared.
 async fn query_status(client: ValidatorClient, is_shared: bool) -> Option<StatusReport> {
     let cache = &client.0.identity.consortium.status_reports;
-    if is_shared { cache.get_report(&client).await.ok() } else { query_report(&client).await.ok() }
+    if is_shared {
+        cache.get_report(&client).await.ok()
+    } else {
+        client.get_status_report().await.ok()
+    }
 }

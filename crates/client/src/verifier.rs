@@ -240,6 +240,7 @@ fn decode_credit(credit: v1::Credit) -> Credit {
         limit_bytes: credit.limit_bytes,
         is_congested: credit.is_congested,
         alternatives: decode_indexes(&credit.alternatives, MAX_ALTERNATIVE_COUNT),
+        redirect_targets: decode_indexes(&credit.redirect_targets, MAX_ALTERNATIVE_COUNT),
         peer_report: credit.peer_report.map(|report| PeerReport {
             standbys: decode_indexes(&report.standbys, MAX_ALTERNATIVE_COUNT),
             unavailable: decode_indexes(&report.unavailable, MAX_VALIDATOR_COUNT),

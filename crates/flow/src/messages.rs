@@ -13,6 +13,9 @@ pub const MAX_STREAM_REQUEST_COUNT: usize = 4096;
 /// what TCP sends in its first round trip anyway.
 pub const INITIAL_CREDIT_BYTES: u64 = 16 << 10;
 
+/// A redirect names at least this many validators.
+pub const MIN_REDIRECT_TARGET_COUNT: usize = 2;
+
 /// A message from a client.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[allow(missing_docs)]
@@ -50,6 +53,8 @@ pub struct Credit {
     pub alternatives: Vec<ValidatorIndex>,
     /// Present in the first credit, and after each change.
     pub peer_report: Option<PeerReport>,
+    /// While this is not empty, the validator asks the client to use one of these instead.
+    pub redirect_targets: Vec<ValidatorIndex>,
 }
 
 /// A validator's unproven view of its peers.
@@ -96,13 +101,17 @@ pub enum RefusalCause {
     Timeout,
 }
 
-/// The part of a validator's status that a client acts on.
+/// The part of a validator's status that clients and peers act on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StatusReport {
     /// Whether it votes and takes requests.
     pub is_ready: bool,
-    /// Whether it observes more demand than capacity.
+    /// Whether it has no room for further clients.
     pub is_overloaded: bool,
+    /// The time that it claims to take from a request's arrival to its certificate.
+    pub latency: Duration,
+    /// The round trip to it, which the caller has measured.
+    pub round_trip: Duration,
 }
 
 impl RefusalCause {

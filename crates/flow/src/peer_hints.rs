@@ -12,7 +12,7 @@ use crate::{Credit, PeerReport};
 /// Each list of candidates names this many validators.
 const CANDIDATE_COUNT: usize = 3;
 /// The most that an alternative's round trip exceeds the nearest one's. A new connection takes three.
-const MAX_ALTERNATIVE_DETOUR: Duration = Duration::from_millis(25);
+pub(crate) const MAX_ALTERNATIVE_DETOUR: Duration = Duration::from_millis(25);
 /// A peer that lags more than this is unavailable.
 const MAX_PEER_LAG: Duration = Duration::from_secs(1);
 
@@ -75,7 +75,7 @@ fn choose_standbys(
 }
 
 /// Returns them with their round trips, the nearest first.
-fn sort_available_peers(
+pub(crate) fn sort_available_peers(
     status: &Status,
     own_index: ValidatorIndex,
 ) -> Vec<(Duration, ValidatorIndex)> {

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use kiravale_types::ValidatorIndex;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
 
 use super::AdmissionStatistics;
@@ -30,6 +31,7 @@ pub(super) struct MemberCredits<S> {
     /// The sums over `streams`.
     backlog_bytes: u64,
     granted_bytes: u64,
+    redirected_count: usize,
     /// When to look for unused grants. It is present exactly while the member is congested.
     expiry_check_at: Option<Duration>,
     /// Whether half of the window was in use since the last such check. Congestion ends only after a
@@ -53,6 +55,7 @@ struct Stream<S> {
     demand: Option<Demand>,
     /// Whether the driver was told to send it a credit, and has not taken that yet.
     is_notified: bool,
+    is_redirected: bool,
 }
 
 impl<S> Default for MemberCredits<S> {
@@ -65,13 +68,23 @@ impl<S> Default for MemberCredits<S> {
             waiting_streams,
             backlog_bytes: 0,
             granted_bytes: 0,
+            redirected_count: 0,
             expiry_check_at: None,
         }
     }
 }
 
 impl<S: Clone> MemberCredits<S> {
-    pub fn open_stream(&mut self, number: u64, handle: S, notified: &mut Vec<S>) {
+    /// If `may_redirect`, the stream follows the member's redirected ones.
+    pub fn open_stream(
+        &mut self,
+        number: u64,
+        handle: S,
+        may_redirect: bool,
+        notified: &mut Vec<S>,
+    ) {
+        let is_redirected = may_redirect && self.redirected_count > 0;
+        self.redirected_count += usize::from(is_redirected);
         let mut stream = Stream {
             handle,
             received_bytes: 0,
@@ -81,6 +94,7 @@ impl<S: Clone> MemberCredits<S> {
             granted_at: Duration::ZERO,
             demand: None,
             is_notified: false,
+            is_redirected,
         };
         stream.notify_driver(notified);
         self.streams.insert(number, stream);
@@ -88,7 +102,32 @@ impl<S: Clone> MemberCredits<S> {
 
     pub fn close_stream(&mut self, number: u64) {
         self.withdraw_demand(number);
-        self.streams.remove(&number);
+        let stream = self.streams.remove(&number);
+        self.redirected_count -= usize::from(stream.is_some_and(|it| it.is_redirected));
+    }
+
+    /// Redirects `share` of the streams that are not redirected yet, and returns their number.
+    pub fn redirect_streams(&mut self, share: f64, notified: &mut Vec<S>) -> usize {
+        let count = (share * (self.streams.len() - self.redirected_count) as f64).ceil() as usize;
+        self.set_redirected(count, true, notified);
+        self.redirected_count += count;
+        count
+    }
+
+    /// Recalls up to `max_count` streams, and returns their number.
+    pub fn recall_streams(&mut self, max_count: usize, notified: &mut Vec<S>) -> usize {
+        let count = max_count.min(self.redirected_count);
+        self.set_redirected(count, false, notified);
+        self.redirected_count -= count;
+        count
+    }
+
+    fn set_redirected(&mut self, count: usize, is_redirected: bool, notified: &mut Vec<S>) {
+        let streams = self.streams.values_mut().rev();
+        for stream in streams.filter(|it| it.is_redirected != is_redirected).take(count) {
+            stream.is_redirected = is_redirected;
+            stream.notify_driver(notified);
+        }
     }
 
     fn withdraw_demand(&mut self, number: u64) {
@@ -140,7 +179,12 @@ impl<S: Clone> MemberCredits<S> {
         }
     }
 
-    pub fn take_credit(&mut self, number: u64, window_bytes: u64) -> Option<Credit> {
+    pub fn take_credit(
+        &mut self,
+        number: u64,
+        window_bytes: u64,
+        redirect_targets: &[ValidatorIndex],
+    ) -> Option<Credit> {
         let (allowance_bytes, is_congested) =
             (self.get_allowance_bytes(window_bytes), self.is_congested());
         let stream = self.streams.get_mut(&number)?;
@@ -154,6 +198,11 @@ impl<S: Clone> MemberCredits<S> {
             is_congested,
             alternatives: Vec::new(),
             peer_report: None,
+            redirect_targets: if stream.is_redirected {
+                redirect_targets.to_vec()
+            } else {
+                Vec::new()
+            },
         })
     }
 
@@ -217,12 +266,25 @@ impl<S: Clone> MemberCredits<S> {
         self.backlog_bytes + self.granted_bytes
     }
 
+    pub fn get_client_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
+    pub fn get_stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn get_redirected_count(&self) -> usize {
+        self.redirected_count
+    }
+
     pub fn get_deadline(&self) -> Option<Duration> {
         self.expiry_check_at
     }
 
     pub fn add_statistics(&self, statistics: &mut AdmissionStatistics) {
         statistics.stream_count += self.streams.len();
+        statistics.redirected_stream_count += self.redirected_count;
         statistics.waiting_stream_count += self.waiting_streams.len();
         statistics.client_backlog_bytes += self.backlog_bytes;
         statistics.granted_bytes += self.granted_bytes;

@@ -80,6 +80,11 @@ impl<T> FairQueue<T> {
         self.active_members.iter().filter_map(get_first).map(|queued| queued.arrived_at).min()
     }
 
+    pub fn get_oldest_credited_arrival(&self, member: MemberId) -> Option<Duration> {
+        let queue = &self.members.get(member.as_usize())?.requests[Class::Credited as usize];
+        Some(queue.front()?.arrived_at)
+    }
+
     pub fn push_request(
         &mut self,
         member: MemberId,

@@ -7,7 +7,10 @@
 mod credits;
 mod demand;
 mod fair_queue;
+mod latency_meter;
 mod pacer;
+mod peer_latencies;
+mod redirects;
 mod status;
 mod window;
 
@@ -20,7 +23,10 @@ use kiravale_types::status::Status;
 use self::credits::MemberCredits;
 use self::demand::DemandEstimator;
 use self::fair_queue::{Class, FairQueue};
+use self::latency_meter::LatencyMeter;
+pub use self::latency_meter::LatencySample;
 pub use self::pacer::{Read, UploadPacer};
+use self::redirects::Redirects;
 pub use self::status::{Lane, MAX_TRANSIT_BYTES, find_failure};
 use self::window::Window;
 use crate::{Credit, Demand};
@@ -45,6 +51,9 @@ pub struct Admission<T, S> {
     credits: BTreeMap<MemberId, MemberCredits<S>>,
     demand: DemandEstimator,
     window: Window,
+    meter: LatencyMeter,
+    redirects: Redirects,
+    redirect_count: u64,
     input_delay: Duration,
     overloaded_until: Duration,
     /// Since when the lane has been full without a break.
@@ -73,6 +82,8 @@ pub enum Source {
 pub struct AdmissionOutput<T, S> {
     /// Verify these, and pass them to the lane in this order.
     pub admitted: Vec<T>,
+    /// It accompanies the last of `admitted`.
+    pub sample: Option<LatencySample>,
     /// Refuse these with [`crate::RefusalCause::Overloaded`] and no alternatives.
     pub refused: Vec<T>,
     /// Call [`Admission::take_credit`] for each of these, and send the result.
@@ -98,6 +109,12 @@ pub struct AdmissionStatistics {
     pub waiting_stream_count: usize,
     /// The bytes that those declare.
     pub client_backlog_bytes: u64,
+    /// The streams that are asked to use another validator.
+    pub redirected_stream_count: usize,
+    /// How often a stream has been asked that.
+    pub redirect_count: u64,
+    /// The value of [`Admission::get_latency`].
+    pub latency: Duration,
     /// The bytes that were granted on demand and have not arrived.
     pub granted_bytes: u64,
     /// The members whose streams have no standing allowance.
@@ -114,6 +131,9 @@ impl<T, S: Clone> Admission<T, S> {
             credits: BTreeMap::new(),
             demand: DemandEstimator::default(),
             window: Window::default(),
+            meter: LatencyMeter::default(),
+            redirects: Redirects::default(),
+            redirect_count: 0,
             input_delay: Duration::ZERO,
             overloaded_until: Duration::ZERO,
             full_since: None,
@@ -134,6 +154,7 @@ impl<T, S: Clone> Admission<T, S> {
         self.credits.entry(member).or_default().open_stream(
             number,
             handle,
+            self.redirects.is_recall_paused(),
             &mut self.notified_streams,
         );
         StreamId { member, number }
@@ -166,6 +187,7 @@ impl<T, S: Clone> Admission<T, S> {
         now: Duration,
     ) -> Result<(), T> {
         self.demand.record_arrival(byte_count, now);
+        self.schedule_redirect_tick(now);
         let (member, class) = match source {
             Source::Stream(stream) => (stream.member, Class::Credited),
             Source::Uncredited(member) => (member, Class::Uncredited),
@@ -182,10 +204,16 @@ impl<T, S: Clone> Admission<T, S> {
     /// Returns the credit that `stream` must be sent, if any. Call it for each reply too: credit
     /// that travels with replies costs no packets.
     pub fn take_credit(&mut self, stream: StreamId) -> Option<Credit> {
-        self.credits
-            .entry(stream.member)
-            .or_default()
-            .take_credit(stream.number, self.window.get_byte_count())
+        self.credits.entry(stream.member).or_default().take_credit(
+            stream.number,
+            self.window.get_byte_count(),
+            &self.redirects.targets,
+        )
+    }
+
+    /// Reports that the certificate of the request with `sample` is being sent.
+    pub fn finish_sample(&mut self, sample: LatencySample, now: Duration) {
+        self.meter.finish_sample(sample, now);
     }
 
     /// Empties the queue, for a validator that can take no request.
@@ -228,6 +256,7 @@ impl<T, S: Clone> Admission<T, S> {
             backlog_bytes += credits.get_backlog_bytes();
         }
         AdmissionOutput {
+            sample: if admitted.is_empty() { None } else { self.meter.start_sample(now) },
             admitted,
             refused,
             notified_streams: std::mem::take(&mut self.notified_streams),
@@ -249,9 +278,17 @@ impl<T, S: Clone> Admission<T, S> {
     }
 
     /// Returns [`crate::StatusReport::is_overloaded`]: whether the cluster is overloaded or stalled
-    /// according to `status`, or clients have just waited for this lane.
+    /// according to `status`, or clients have just waited for this lane, or are redirected.
     pub fn is_overloaded(&self, status: &Status, now: Duration) -> bool {
-        status.is_overloaded || status.free_window_bytes == 0 || now < self.overloaded_until
+        status.is_overloaded
+            || status.free_window_bytes == 0
+            || now < self.overloaded_until
+            || self.has_redirected_streams()
+    }
+
+    /// Returns [`crate::StatusReport::latency`].
+    pub fn get_latency(&self, now: Duration) -> Duration {
+        self.input_delay + self.meter.get_latency(now)
     }
 
     /// Returns the values of the metrics.
@@ -262,6 +299,8 @@ impl<T, S: Clone> Admission<T, S> {
             window_bytes: self.window.get_byte_count(),
             queue_delay: self.get_queue_delay(now),
             demand_bytes_s: self.demand.get_declared_rate(),
+            redirect_count: self.redirect_count,
+            latency: self.get_latency(now),
             ..AdmissionStatistics::default()
         };
         self.credits.values().for_each(|credits| credits.add_statistics(&mut statistics));

@@ -2,13 +2,12 @@
 //!
 //! A late request does not distinguish a faulty validator from a mode switch or an overload. So the
 //! client first *hedges*: it sends one request to another validator as well. Once that commits, the
-//! ledger works. A *survey* asks other validators whether the cluster is overloaded.
+//! ledger works. The *suspect* then has a grace period to answer its older requests.
 //!
-//! | Observation | Reaction |
+//! | The suspect is still late | Reaction |
 //! |---|---|
-//! | A hedge commits, and the suspect has delivered no other certificate | The client leaves. |
-//! | A hedge commits, and the suspect delivers late | It leaves if f + 1 deny an overload. |
-//! | Requests wait for credit | The same, with no hedge, for those that are not uploaded. |
+//! | It has delivered no other certificate, and no overload is reported | The client leaves. |
+//! | Otherwise | It looks for a faster validator: see `comparison`. It leaves in any case after 3 s more. |
 //!
 //! Faulty validators can cause a real overload, so it excuses only what an honest validator does
 //! then: it gives credit late, but answers an uploaded request within seconds.
@@ -19,11 +18,10 @@ use std::time::Duration;
 
 use kiravale_types::ValidatorIndex;
 
-use super::backoff::{Backoff, compute_retry_interval};
+use super::backoff::compute_retry_interval;
 use super::queue::{Holder, build_tag};
-use super::survey::{Survey, Verdict};
 use super::{Action, PendingRequest, Submitter};
-use crate::{ClientMessage, RefusalCause, Reply, StatusReport};
+use crate::{ClientMessage, RefusalCause, Reply};
 
 /// How much later than a hedge's target an honest validator may answer. After a pause of commits
 /// they differ more, so the period is at least a third of the time since the first hedge.
@@ -33,9 +31,6 @@ const GRACE_PERIOD: RangeInclusive<Duration> =
 const OVERLOAD_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The most hedges in flight. A further one replaces the oldest.
 const MAX_HEDGE_COUNT: usize = 4;
-/// How long an overload stays confirmed.
-const OVERLOAD_VALIDITY: RangeInclusive<Duration> =
-    Duration::from_secs(3)..=Duration::from_secs(24);
 /// A check visits every pending request.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -43,14 +38,12 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Hedges {
     running: Vec<Hedge>,
     last_started_at: Duration,
-    suspicion: Option<(Suspicion, Stage)>,
+    suspicion: Option<Suspicion>,
     /// The hedges that committed since the last timely certificate. A validator that drops
     /// requests, and answers them once a hedge commits them, shows only in this count.
     committed_count: u32,
     /// The target of the last hedge if that committed, or was skipped. Using it again saves a handshake.
     proven_target: Option<ValidatorIndex>,
-    /// While it is active, the cluster counts as overloaded.
-    overload: Backoff,
 }
 
 /// A request that goes to `target` too, because `suspect` was late at `started_at`.
@@ -68,46 +61,43 @@ struct Hedge {
 struct Suspicion {
     suspect: ValidatorIndex,
     successor: ValidatorIndex,
-    /// The start of the hedge that committed, or `None` if the cause is a wait for credit.
-    hedged_at: Option<Duration>,
-}
-
-enum Stage {
-    GracePeriod { ends_at: Duration },
-    Survey(Survey),
-    OverloadGracePeriod { ends_at: Duration },
+    /// The start of the hedge that committed.
+    hedged_at: Duration,
+    grace_ends_at: Duration,
+    /// Whether that is the end of the [`OVERLOAD_GRACE_PERIOD`].
+    is_extended: bool,
 }
 
 impl Hedges {
     pub fn get_deadline(&self) -> Option<Duration> {
-        match &self.suspicion.as_ref()?.1 {
-            Stage::GracePeriod { ends_at } | Stage::OverloadGracePeriod { ends_at } => {
-                Some(*ends_at)
-            }
-            Stage::Survey(survey) => survey.get_deadline(),
-        }
+        Some(self.suspicion?.grace_ends_at)
     }
 
     pub fn uses_validator(&self, validator: ValidatorIndex) -> bool {
         self.running.iter().any(|hedge| hedge.target == validator)
-            || self.suspicion.as_ref().is_some_and(|(it, _)| it.successor == validator)
+            || self.suspicion.is_some_and(|it| it.successor == validator)
     }
 
-    pub fn record_status(&mut self, validator: ValidatorIndex, report: Option<StatusReport>) {
-        if let Some((_, Stage::Survey(survey))) = &mut self.suspicion {
-            survey.record_report(validator, report);
-        }
+    /// Ends the suspicion of a validator that the client has left for another reason.
+    pub fn record_departure(&mut self, validator: ValidatorIndex) {
+        self.suspicion.take_if(|it| it.suspect == validator);
+        self.committed_count = 0;
     }
 
     /// Returns whether the request was hedged. Either validator may then deliver its certificate.
     pub fn record_certificate(&mut self, sequence: u64, is_timely: bool, now: Duration) -> bool {
         let hedge = self.running.iter().rfind(|hedge| hedge.sequence == sequence).copied();
         if let Some(Hedge { suspect, target, started_at, .. }) = hedge {
-            let ends_at = now
+            let grace_ends_at = now
                 + ((now - self.running[0].started_at) / 3)
                     .clamp(*GRACE_PERIOD.start(), *GRACE_PERIOD.end());
-            let suspicion = Suspicion { suspect, successor: target, hedged_at: Some(started_at) };
-            self.suspicion = Some((suspicion, Stage::GracePeriod { ends_at }));
+            self.suspicion = Some(Suspicion {
+                suspect,
+                successor: target,
+                hedged_at: started_at,
+                grace_ends_at,
+                is_extended: false,
+            });
             self.running.clear();
             self.committed_count += 1;
             self.proven_target = Some(target);
@@ -119,11 +109,13 @@ impl Hedges {
 }
 
 impl<T: PendingRequest> Submitter<T> {
-    /// Starts the hedge and the survey that are due, and returns when to check again.
+    /// Starts the hedge that is due, and returns when to check again.
     pub(super) fn check_late_requests(&mut self, now: Duration) -> Duration {
         let timeout = self.scale_timeout(self.request_timeout);
         self.recall_late_requests(timeout, now);
-        let times = [self.check_uploaded(timeout, now), self.check_blocked(timeout, now)];
+        let blocked_since = self.current.and_then(|current| self.get_blocking_time(current));
+        let blocking_deadline = blocked_since.map(|time| time + timeout).filter(|&time| now < time);
+        let times = [self.check_uploaded(timeout, now), blocking_deadline];
         let latest = now + self.config.response_timeout;
         times.into_iter().flatten().fold(latest, Duration::min).max(now + MIN_CHECK_INTERVAL)
     }
@@ -162,30 +154,11 @@ impl<T: PendingRequest> Submitter<T> {
         None
     }
 
-    /// Starts a survey for the requests that wait for credit, or returns when that is due.
-    fn check_blocked(&mut self, timeout: Duration, now: Duration) -> Option<Duration> {
-        let is_excused = self.hedges.suspicion.is_some() || self.hedges.overload.is_active(now);
-        let suspect = self.current.filter(|_| !is_excused)?;
-        let due_at = self.get_blocking_time(suspect)? + timeout;
-        if now < due_at {
-            return Some(due_at);
-        }
-        let successor = self.router.choose_eligible(|it| it != suspect, &[], now)?;
-        self.start_survey(Suspicion { suspect, successor, hedged_at: None }, now);
-        None
-    }
-
-    /// Returns since when the first unsent request has waited for `validator`.
-    fn get_blocking_time(&self, validator: ValidatorIndex) -> Option<Duration> {
-        let queued_at = self.queue.get_queue_time(self.queue.get_first_unsent()?)?;
-        Some(self.streams.get(&validator)?.blocked_since?.max(queued_at))
-    }
-
     fn get_certificate_time(&self, validator: ValidatorIndex) -> Duration {
         self.streams.get(&validator).map_or(Duration::ZERO, |stream| stream.certified_at)
     }
 
-    /// A client that is back at its home validator needs no survey to resend there what is late.
+    /// A client that is back at its home validator resends there what is late elsewhere.
     fn recall_late_requests(&mut self, timeout: Duration, now: Duration) {
         let Some(home) = self.current.filter(|&it| it == self.config.home) else { return };
         let late = self
@@ -253,89 +226,50 @@ impl<T: PendingRequest> Submitter<T> {
             (self.next_check_at, self.hedges.last_started_at) = (Some(now), Duration::ZERO);
         }
         self.hedges.running.retain(|hedge| hedge.suspect != validator);
-        self.hedges.suspicion.take_if(|(it, _)| it.suspect == validator);
-        self.streams.entry(validator).and_modify(|stream| stream.lacks_quorum = false);
+        self.hedges.suspicion.take_if(|it| it.suspect == validator);
+        if let Some(stream) = self.streams.get_mut(&validator) {
+            (stream.lacks_quorum, stream.redirect_targets) = (false, Vec::new());
+        }
+        self.is_recalled &= validator != self.config.home;
         self.router.record_fault(validator, now);
     }
 
     pub(super) fn check_suspicion(&mut self, now: Duration) {
-        let Some((suspicion, stage)) = self.hedges.suspicion.take() else { return };
-        match stage {
-            Stage::GracePeriod { ends_at } | Stage::OverloadGracePeriod { ends_at }
-                if now < ends_at =>
-            {
-                self.hedges.suspicion = Some((suspicion, stage));
-            }
-            Stage::GracePeriod { .. } if !self.is_suspect_late(suspicion, now) => {}
-            Stage::GracePeriod { .. } if self.hedges.overload.is_active(now) => {
-                self.extend_grace_period(suspicion, now);
-            }
-            Stage::GracePeriod { .. }
-                if Some(self.get_certificate_time(suspicion.suspect)) < suspicion.hedged_at =>
-            {
-                self.leave_suspect(suspicion, now);
-            }
-            Stage::GracePeriod { .. } => self.start_survey(suspicion, now),
-            Stage::Survey(mut survey) => match survey.poll_verdict(&mut self.actions, now) {
-                None => self.hedges.suspicion = Some((suspicion, Stage::Survey(survey))),
-                Some(Verdict::Overloaded) => {
-                    self.hedges.overload.extend_period(
-                        OVERLOAD_VALIDITY,
-                        now,
-                        &mut self.router.rng,
-                    );
-                    self.extend_grace_period(suspicion, now);
-                }
-                Some(Verdict::NotOverloaded) if self.is_suspect_late(suspicion, now) => {
-                    self.leave_suspect(suspicion, now);
-                }
-                Some(Verdict::NotOverloaded) => {}
-            },
-            Stage::OverloadGracePeriod { .. } if self.holds_older_request(suspicion) => {
-                self.leave_suspect(suspicion, now);
-            }
-            Stage::OverloadGracePeriod { .. } => {}
+        let Some(suspicion) = self.hedges.suspicion.take_if(|it| it.grace_ends_at <= now) else {
+            return;
+        };
+        let Suspicion { suspect, hedged_at, is_extended, .. } = suspicion;
+        let holds_older_request =
+            self.queue.iter_held().any(|(_, it)| it.validator == suspect && it.since < hedged_at);
+        if !holds_older_request && (is_extended || self.hedges.committed_count <= 1) {
+            return;
         }
+        let is_excused = self.get_certificate_time(suspect) >= hedged_at
+            || self.comparison.is_overload_reported(now);
+        if is_extended || !is_excused {
+            return self.leave_suspect(suspicion, holds_older_request, now);
+        }
+        if self.current == Some(suspect) {
+            self.comparison.record_overtaking(now);
+        }
+        let grace_ends_at = now + OVERLOAD_GRACE_PERIOD;
+        self.hedges.suspicion = holds_older_request.then_some(Suspicion {
+            grace_ends_at,
+            is_extended: true,
+            ..suspicion
+        });
     }
 
-    fn start_survey(&mut self, suspicion: Suspicion, now: Duration) {
-        let Suspicion { suspect, successor, .. } = suspicion;
-        let survey = Survey::new(self.router.shuffle_validators(), suspect, successor, now);
-        self.hedges.suspicion = Some((suspicion, Stage::Survey(survey)));
-        self.check_suspicion(now);
-    }
-
-    fn extend_grace_period(&mut self, suspicion: Suspicion, now: Duration) {
-        let stage = Stage::OverloadGracePeriod { ends_at: now + OVERLOAD_GRACE_PERIOD };
-        self.hedges.suspicion = self.holds_older_request(suspicion).then_some((suspicion, stage));
-    }
-
-    fn leave_suspect(&mut self, suspicion: Suspicion, now: Duration) {
+    fn leave_suspect(&mut self, suspicion: Suspicion, holds_older_request: bool, now: Duration) {
         let Suspicion { suspect, successor, .. } = suspicion;
         self.hedges.committed_count = 0;
         self.record_timeout(suspect, now);
         if self.current == Some(suspect) {
             self.set_current_validator(successor, now);
         }
-        // A lane that is merely too slow for this client keeps what it has admitted.
-        if self.holds_older_request(suspicion) {
+        if holds_older_request {
             self.queue.requeue_validator(suspect);
         }
-        if suspect == self.config.home {
-            self.router.record_late_home(now);
-        } else {
-            self.router.record_fault(suspect, now);
-        }
-    }
-
-    fn is_suspect_late(&self, suspicion: Suspicion, now: Duration) -> bool {
-        let blocked_since = self.get_blocking_time(suspicion.suspect);
-        self.hedges.committed_count > 1
-            || blocked_since.is_some_and(|time| time + self.request_timeout <= now)
-            || self.holds_older_request(suspicion)
-    }
-
-    fn holds_older_request(&self, Suspicion { suspect, hedged_at, .. }: Suspicion) -> bool {
-        self.queue.iter_held().any(|(_, it)| it.validator == suspect && Some(it.since) < hedged_at)
+        self.router.record_slow_validator(suspect, now);
     }
 }

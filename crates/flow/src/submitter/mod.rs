@@ -1,4 +1,4 @@
-//! The delivery of one client's requests (L6). Waiting is not failure (F2).
+//! The delivery of one client's requests (L6), through the validator that serves it soonest (F2).
 //!
 //! | Event | Reaction |
 //! |---|---|
@@ -6,27 +6,29 @@
 //! | The credit is used up | Requests wait here, and the validator is told their size (F1). |
 //! | Refusal for overload | It is resent to the same validator, after a pause. |
 //! | Refusal for a missing predecessor or an exhausted quota | The same, but only it and its successors pause: see `deferred`. |
-//! | Any other refusal | It and all new requests go to another validator. The admitted ones stay. |
+//! | Any other refusal | It and all new requests go to another validator. The admitted ones stay, unless they get late at a validator that is not ready. |
 //! | Refusals for a missing quorum | New connections back off: see `refusers`. The admitted requests follow once another validator certifies one. |
 //! | Disconnection, or a reply that is wrong | All of that validator's requests are resent. |
 //! | A rejection that may be true | Only that request waits, while the driver asks other validators. |
 //! | Silence | A ping, and perhaps a change of validator: see `silence`. |
 //! | A request is late | A hedge, and perhaps a change of validator: see `hedges`. |
+//! | A redirect, slow certificates, or a long wait for credit | A status query, and perhaps a change of validator: see `comparison`. |
 //! | A validator is left although it delivers | The bytes in flight are limited: see `upload_window`. |
 //! | `expires_at` passes | f + 1 validators are asked for the outcome (R3). |
 //! | The validator set changes | Only the requests at a retired key are resent. |
 //! | The home validator is available again | New requests go there: see `standby`. |
 
 mod backoff;
+mod comparison;
 mod deferred;
 mod hedges;
+mod latency_history;
 mod queue;
 mod refusers;
 mod router;
 mod silence;
 mod standby;
 mod stream;
-mod survey;
 mod upload_window;
 
 use std::collections::BTreeMap;
@@ -36,13 +38,15 @@ use std::time::Duration;
 use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 
 use self::backoff::add_jitter;
+use self::comparison::Comparison;
 use self::hedges::Hedges;
+use self::latency_history::LatencyHistory;
 use self::queue::{PendingQueue, get_sequence};
 use self::refusers::RefuserCheck;
 use self::router::Router;
 use self::silence::Probe;
 use self::standby::StandbyCheck;
-use self::stream::Stream;
+use self::stream::{Stream, UPLOAD_DURATION_PER_BYTE};
 use self::upload_window::UploadWindow;
 use crate::{ClientMessage, Credit, Demand, RefusalCause, Reply, StatusReport};
 
@@ -109,6 +113,8 @@ pub struct Submitter<T> {
     /// The validator that gets new requests. It has a stream.
     current: Option<ValidatorIndex>,
     hedges: Hedges,
+    latency_history: LatencyHistory,
+    comparison: Comparison,
     upload_window: UploadWindow,
     /// When a request is late. It exceeds the delay of a mode switch, in which every client would
     /// hedge at once.
@@ -119,6 +125,8 @@ pub struct Submitter<T> {
     timeout_count: u32,
     expiry_query_count: usize,
     is_checking_home: bool,
+    /// Whether the home validator has ended a redirect, and the client has not returned yet.
+    is_recalled: bool,
     standby_check: StandbyCheck,
     refuser_check: RefuserCheck,
     /// When to look for late and expired requests next. `None` only while no request is pending.
@@ -141,11 +149,14 @@ impl<T: PendingRequest> Submitter<T> {
             streams: BTreeMap::new(),
             current: None,
             hedges: Hedges::default(),
+            latency_history: LatencyHistory::new(),
+            comparison: Comparison::default(),
             upload_window: UploadWindow::default(),
             probe: None,
             timeout_count: 0,
             expiry_query_count: 0,
             is_checking_home: false,
+            is_recalled: false,
             standby_check: StandbyCheck::default(),
             refuser_check: RefuserCheck::default(),
             next_check_at: None,
@@ -257,6 +268,8 @@ impl<T: PendingRequest> Submitter<T> {
                     } else if cause == RefusalCause::NotReady {
                         // Its stream is not retried, and its start may end the outage.
                         self.router.record_failed_connection(now);
+                        // A validator that is behind answers only once it has caught up.
+                        self.schedule_resend(validator, self.config.response_timeout / 2, now);
                     }
                     self.leave_current_validator(now);
                 } else if is_current {
@@ -285,6 +298,12 @@ impl<T: PendingRequest> Submitter<T> {
             return self.handle_failure(validator, now);
         }
         self.probe.iter_mut().for_each(|probe| probe.record_message(validator, now));
+        let previous_targets =
+            std::mem::replace(&mut stream.redirect_targets, credit.redirect_targets);
+        if validator == self.config.home {
+            self.is_recalled = stream.redirect_targets.is_empty()
+                && (self.is_recalled || !previous_targets.is_empty());
+        }
         let mut standbys = Vec::new();
         if let Some(report) = credit.peer_report {
             (standbys, stream.unavailable_peers) = (report.standbys, report.unavailable);
@@ -313,7 +332,7 @@ impl<T: PendingRequest> Submitter<T> {
         report: Option<StatusReport>,
         now: Duration,
     ) {
-        self.hedges.record_status(validator, report);
+        self.handle_candidate_status(validator, report, now);
         self.handle_standby_status(validator, report, now);
         self.handle_refuser_status(validator, report);
         if validator == self.config.home {
@@ -371,6 +390,8 @@ impl<T: PendingRequest> Submitter<T> {
             self.expiry_query_count += 1;
             self.actions.push(Action::QueryOutcome { tag });
         }
+        self.check_recall(now);
+        self.check_latency(now);
         self.check_deferred_requests(now);
         self.check_refusers(now);
         self.send_hedges(now);
@@ -398,7 +419,12 @@ impl<T: PendingRequest> Submitter<T> {
             self.next_check_at,
             self.next_deferral_tick_at,
         ];
-        stream_deadlines.chain(deadlines).flatten().filter(|&time| time > now).min()
+        stream_deadlines
+            .chain(deadlines)
+            .chain(self.comparison.get_deadlines())
+            .flatten()
+            .filter(|&time| time > now)
+            .min()
     }
 
     fn complete_recorded_request(
@@ -409,7 +435,13 @@ impl<T: PendingRequest> Submitter<T> {
     ) -> Option<T> {
         let is_timely = self.is_timely(sequence, now);
         let sent_bytes = self.queue.get_sent_bytes();
+        let queued_at = self.queue.get_undeferred_queue_time(sequence);
         let request = self.queue.remove_recorded_request(sequence)?;
+        if let Some(queued_at) = queued_at.filter(|_| self.current == Some(validator)) {
+            let upload_duration = UPLOAD_DURATION_PER_BYTE * request.get_byte_count() as u32;
+            let wait = self.latency_history.compute_wait(queued_at, now);
+            self.latency_history.record_latency(wait.saturating_sub(upload_duration), now);
+        }
         let uploaded_bytes = sent_bytes - self.queue.get_sent_bytes();
         self.upload_window.record_certificate(uploaded_bytes, is_timely);
         if is_timely {
@@ -549,6 +581,8 @@ impl<T: PendingRequest> Submitter<T> {
         for (&validator, stream) in &mut self.streams {
             let is_used = self.current == Some(validator)
                 || self.queue.has_sent_requests(validator)
+                // It carries the recall.
+                || (validator == self.config.home && (self.is_recalled || !stream.redirect_targets.is_empty()))
                 || self.hedges.uses_validator(validator)
                 || self.probe.as_ref().is_some_and(|probe| probe.uses_validator(validator));
             if is_used {
@@ -584,6 +618,8 @@ impl<T: PendingRequest> Submitter<T> {
     fn set_current_validator(&mut self, validator: ValidatorIndex, now: Duration) {
         if self.current.replace(validator) != Some(validator) {
             self.standby_check.clear_schedule();
+            self.latency_history.record_move(now);
+            self.comparison.cancel_search();
         }
         self.open_stream(validator, now);
     }

@@ -139,6 +139,11 @@ impl<T: PendingRequest> PendingQueue<T> {
         self.requests.get(&sequence)?.queued_at
     }
 
+    /// Returns that unless the request has waited for its predecessor or its quota.
+    pub fn get_undeferred_queue_time(&self, sequence: u64) -> Option<Duration> {
+        self.requests.get(&sequence).filter(|pending| !pending.was_deferred)?.queued_at
+    }
+
     pub fn get_holder(&self, sequence: u64) -> Option<Holder> {
         self.requests.get(&sequence)?.holder
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kiravale_types::{ValidatorIndex, ValidatorSet};
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::SubmitterConfig;
@@ -114,10 +114,14 @@ impl Router {
         self.next_connection_at = self.next_connection_at.min(now + *CHANGE_PAUSE.end() * 3 / 2);
     }
 
-    /// Records that the home validator is late, as with a backlog after a mode switch. The client
-    /// returns before its requests are late elsewhere, because any other validator may be faulty.
-    pub fn record_late_home(&mut self, now: Duration) {
-        self.avoid_validator(self.home, LATE_HOME_AVOIDANCE, now);
+    /// Records that `validator` is left for its latency. The client returns to its home validator before
+    /// its requests are late elsewhere, because any other validator may be faulty.
+    pub fn record_slow_validator(&mut self, validator: ValidatorIndex, now: Duration) {
+        if validator == self.home {
+            self.avoid_validator(validator, LATE_HOME_AVOIDANCE, now);
+        } else {
+            self.record_fault(validator, now);
+        }
     }
 
     pub fn record_refusal(
@@ -137,6 +141,10 @@ impl Router {
         self.pause.reset_duration();
         self.last_refuser = None;
         (self.quorum_missing_since, self.next_connection_at) = (None, Duration::ZERO);
+    }
+
+    pub fn get_hints(&self) -> &[ValidatorIndex] {
+        &self.hints
     }
 
     pub fn set_hints(&mut self, alternatives: Vec<ValidatorIndex>, standbys: Vec<ValidatorIndex>) {
@@ -249,12 +257,6 @@ impl Router {
         }
         let hints = if is_first { self.hints.clone() } else { Vec::new() };
         self.choose_eligible(is_eligible, &hints, now)
-    }
-
-    pub fn shuffle_validators(&mut self) -> Vec<ValidatorIndex> {
-        let mut validators: Vec<_> = (0..self.validator_count).map(ValidatorIndex).collect();
-        validators.shuffle(&mut self.rng);
-        validators
     }
 
     pub fn choose_eligible(

@@ -5,7 +5,8 @@
 //! that a validator closes at a connection limit. A status query opens it, and tests it periodically.
 //!
 //! A client that has left its home validator returns once the current validator has reported that
-//! available for a while, and its own status says that it is ready.
+//! available for a while, and its own status says that it is ready. A redirected client
+//! returns when it is recalled.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -95,12 +96,25 @@ impl<T: PendingRequest> Submitter<T> {
         }
     }
 
+    /// The recall has shown that the home validator is ready, so the next request already goes there.
+    pub(super) fn check_recall(&mut self, now: Duration) {
+        let home = self.config.home;
+        if self.is_recalled && !self.router.is_avoided(home, now) {
+            self.is_recalled = false;
+            self.comparison.record_recall();
+            if self.current.is_some() && self.streams.contains_key(&home) {
+                self.set_current_validator(home, now);
+            }
+        }
+    }
+
     pub(super) fn check_home(&mut self, now: Duration) {
         let home = self.config.home;
         if self.current.is_some_and(|current| current != home)
             && let Some(queued_at) =
                 self.queue.get_first_sequence().and_then(|it| self.queue.get_queue_time(it))
             && !self.router.is_avoided(home, now)
+            && !self.is_redirected_by_home()
             && (self.router.is_home_available(now) || queued_at + self.request_timeout <= now)
             && !std::mem::replace(&mut self.is_checking_home, true)
         {

@@ -7,7 +7,7 @@ use kiravale_types::{TokenBucket, ValidatorIndex};
 use crate::{Credit, INITIAL_CREDIT_BYTES, MAX_STREAM_REQUEST_COUNT};
 
 /// A ping waits behind the uploads before it. This allows for a link of 2 Mbit/s.
-const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(4);
+pub(super) const UPLOAD_DURATION_PER_BYTE: Duration = Duration::from_micros(4);
 
 /// An honest validator sends far fewer messages without an outcome, except two for each reply.
 const MAX_CREDITS_PER_S: u64 = 100;
@@ -30,6 +30,8 @@ pub(super) struct Stream {
     pub certified_at: Duration,
     /// From the last [`crate::PeerReport`].
     pub unavailable_peers: Vec<ValidatorIndex>,
+    /// From the last [`Credit`].
+    pub redirect_targets: Vec<ValidatorIndex>,
     /// Whether its last refusal was for a missing quorum, and no fault has followed.
     pub lacks_quorum: bool,
     state: State,
@@ -77,6 +79,7 @@ impl Stream {
             used_at: now,
             certified_at: Duration::ZERO,
             unavailable_peers: Vec::new(),
+            redirect_targets: Vec::new(),
             lacks_quorum: false,
             has_replied: false,
             round_trip: Duration::ZERO,

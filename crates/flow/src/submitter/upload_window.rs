@@ -24,6 +24,10 @@ impl UploadWindow {
         self.limit_bytes.is_some_and(|limit_bytes| sent_bytes >= limit_bytes)
     }
 
+    pub fn is_limited(&self) -> bool {
+        self.limited_since.is_some()
+    }
+
     /// Takes a timeout that the link may have caused, with `sent_bytes` in flight.
     pub fn record_timeout(&mut self, sent_bytes: u64) {
         if sent_bytes > MIN_LIMIT_BYTES {

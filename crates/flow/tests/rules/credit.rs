@@ -77,7 +77,7 @@ fn queue_stays_short_when_a_validator_is_slower_than_its_granted_rate() {
 }
 
 #[test]
-fn pause_of_a_mode_switch_costs_no_hedge_no_survey_and_no_grant() {
+fn pause_of_a_mode_switch_costs_no_hedge_no_query_and_no_grant() {
     let mut model = Model::new(4, 9_000_000, vec![0; 65]);
     model.run_load(1000, 10_000, 700);
     model.is_stalled = true;

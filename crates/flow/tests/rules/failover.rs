@@ -16,6 +16,7 @@ const CREDIT: Credit = Credit {
     is_congested: false,
     alternatives: Vec::new(),
     peer_report: None,
+    redirect_targets: Vec::new(),
 };
 
 /// Returns a submitter that has sent one request at time 0, and its tag.
@@ -306,4 +307,28 @@ fn set_change_ends_the_backoff() {
     let config = SubmitterConfig { home: HOME, validator_count: 4, response_timeout, seed: 0 };
     submitter.handle_set_change(config, &Default::default());
     assert_eq!(poll_new_stream(&mut submitter), Some(HOME));
+}
+
+#[test]
+fn admitted_request_leaves_a_validator_that_has_fallen_behind() {
+    let (mut submitter, first_tag) = send_first_request();
+    submitter.push_request(Request { index: 1, byte_count: 700 });
+    let [Action::Send(HOME, ClientMessage::Request { tag })] = poll_at(&mut submitter, 0)[..]
+    else {
+        panic!("expected an upload to the home validator")
+    };
+    let (cause, now) = (RefusalCause::NotReady, Duration::from_millis(300));
+    let reply = Reply::Refused { cause, retry_after: now, alternatives: Vec::new() };
+    submitter.handle_reply(HOME, tag, reply, now);
+    let mut poll_uploads = |time_ms| {
+        let actions = poll_at(&mut submitter, time_ms).into_iter();
+        Vec::from_iter(actions.filter_map(|action| match action {
+            Action::Send(validator, ClientMessage::Request { tag }) if validator != HOME => {
+                Some(submitter.get_request(tag)?.index)
+            }
+            _ => None,
+        }))
+    };
+    assert_eq!([300, 590, 600].map(&mut poll_uploads), [vec![1], vec![], vec![0]]);
+    assert!(submitter.handle_reply(HOME, first_tag, Reply::Recorded, 2 * now).is_some());
 }

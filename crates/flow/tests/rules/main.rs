@@ -3,6 +3,7 @@
 mod admission;
 mod credit;
 mod failover;
+mod latency;
 mod model;
 mod predecessors;
 mod set_change;

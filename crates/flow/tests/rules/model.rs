@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, Admission, ClientMessage, Credit, Lane, PeerReporter, PendingRequest, Reply, Source,
-    StatusReport, StreamId, Submitter, SubmitterConfig,
+    Action, Admission, ClientMessage, Credit, DEFAULT_LATENCY, Lane, LatencySample, PeerReporter,
+    PendingRequest, Reply, RunningClock, Source, StatusReport, StreamId, Submitter,
+    SubmitterConfig,
 };
 use kiravale_types::MemberId;
 use kiravale_types::status::{PeerStatus, Status};
-use kiravale_types::{RequestId, Timestamp, TokenBucket, ValidatorIndex};
+use kiravale_types::{Height, RequestId, Timestamp, TokenBucket, ValidatorIndex};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -31,8 +32,13 @@ pub struct Model {
     /// Without those to a client's standby.
     pub status_query_count: usize,
     pub standby_query_count: usize,
-    /// If set, credits hold hints, in which validators with close indexes are near each other.
+    /// How often a client has sent a new request to another validator than the previous one.
+    pub move_count: usize,
+    /// If set, credits hold hints and redirects, in which validators with close indexes are near each other.
     pub reported_unavailable: Option<Range<u16>>,
+    /// If set, clients run only once in this time, and read only what had arrived the time before.
+    pub client_period: Option<Duration>,
+    height: Height,
     rng: Xoshiro256PlusPlus,
     /// If set, all streams share a link of this rate evenly.
     pub uplink_bytes_s: Option<u64>,
@@ -45,11 +51,15 @@ pub struct Model {
 
 pub struct Validator {
     pub behavior: Behavior,
+    /// From a request's admission to its certificate.
+    pub commit_delay: Duration,
+    /// If set, it redirects to exactly these validators, and reports room and no latency.
+    pub false_targets: Option<Vec<ValidatorIndex>>,
     pub upload_count: usize,
     pub max_queued_bytes: u64,
-    admission: Admission<Upload, usize>,
-    lane: TokenBucket,
-    uncommitted: VecDeque<(Duration, Upload)>,
+    pub admission: Admission<Upload, usize>,
+    pub lane: TokenBucket,
+    uncommitted: VecDeque<(Duration, Upload, Option<LatencySample>)>,
     /// It answers them if they commit through another validator.
     unqueued: Vec<Upload>,
 }
@@ -68,6 +78,7 @@ pub struct RequestState {
     pub client: usize,
     pub submitted_at: Duration,
     pub first_sent_at: Option<Duration>,
+    pub first_recipient: Option<ValidatorIndex>,
     pub latency: Option<Duration>,
     is_committed: bool,
 }
@@ -78,6 +89,10 @@ struct Client {
     streams: BTreeMap<ValidatorIndex, StreamId>,
     peer_reporters: BTreeMap<ValidatorIndex, PeerReporter>,
     poll_at: Option<Duration>,
+    clock: RunningClock,
+    last_recipient: ValidatorIndex,
+    /// Each with its arrival time.
+    unread: VecDeque<(Duration, ValidatorIndex, Message)>,
 }
 
 #[derive(Clone, Copy)]
@@ -87,7 +102,7 @@ pub struct Request {
 }
 
 #[derive(Clone, Copy)]
-struct Upload {
+pub struct Upload {
     client: usize,
     stream: StreamId,
     tag: u64,
@@ -106,6 +121,8 @@ enum Message {
     Validator(StreamId, Option<Credit>, Option<(u64, Reply)>),
     StatusQuery,
     Status(Option<StatusReport>),
+    /// Its client index is that of the validator that has asked.
+    PeerStatus(StatusReport),
 }
 
 impl PendingRequest for Request {
@@ -131,6 +148,15 @@ pub fn create_submitter(home: u16, validator_count: usize, seed: u64) -> Submitt
     Submitter::new(SubmitterConfig { home, validator_count, response_timeout, seed })
 }
 
+pub fn build_report(is_ready: bool) -> StatusReport {
+    StatusReport {
+        is_ready,
+        is_overloaded: false,
+        latency: DEFAULT_LATENCY,
+        round_trip: Duration::ZERO,
+    }
+}
+
 impl Model {
     /// There is one client for each element of `homes`, which is also its member.
     pub fn new(
@@ -140,6 +166,8 @@ impl Model {
     ) -> Self {
         let validators = (0..validator_count).map(|index| Validator {
             behavior: Behavior::Honest,
+            commit_delay: COMMIT_DELAY,
+            false_targets: None,
             upload_count: 0,
             max_queued_bytes: 0,
             admission: Admission::new(MemberId(index as u16), validator_count),
@@ -153,6 +181,9 @@ impl Model {
             streams: BTreeMap::new(),
             peer_reporters: BTreeMap::new(),
             poll_at: None,
+            clock: RunningClock::default(),
+            last_recipient: ValidatorIndex(home),
+            unread: VecDeque::new(),
         });
         Self {
             now: Duration::ZERO,
@@ -164,7 +195,10 @@ impl Model {
             granted_rate_bytes_s: lane_rate_bytes_s,
             status_query_count: 0,
             standby_query_count: 0,
+            move_count: 0,
             reported_unavailable: None,
+            client_period: None,
+            height: Height(0),
             rng: Xoshiro256PlusPlus::seed_from_u64(0),
             uplink_bytes_s: None,
             send_buffers: Vec::new(),
@@ -182,6 +216,7 @@ impl Model {
             client,
             submitted_at: self.now,
             first_sent_at: None,
+            first_recipient: None,
             latency: None,
             is_committed: false,
         });
@@ -248,8 +283,7 @@ impl Model {
     }
 
     fn deliver_message(&mut self, client_index: usize, index: ValidatorIndex, message: Message) {
-        let (client, validator, now) =
-            (&mut self.clients[client_index], &mut self.validators[index.as_usize()], self.now);
+        let (validator, now) = (&mut self.validators[index.as_usize()], self.now);
         match message {
             Message::Client(stream, ClientMessage::Demand(demand), _) => {
                 validator.admission.handle_demand(stream, demand)
@@ -263,7 +297,9 @@ impl Model {
                 let (source, upload) = (Source::Stream(stream), upload.unwrap());
                 let is_covered =
                     validator.admission.record_upload(source, upload.request.byte_count);
-                assert!(is_covered || client.streams.get(&index) != Some(&stream));
+                assert!(
+                    is_covered || self.clients[client_index].streams.get(&index) != Some(&stream)
+                );
                 validator.upload_count += 1;
                 match validator.behavior {
                     Behavior::Honest if !self.requests[upload.request.index].is_committed => {
@@ -277,44 +313,100 @@ impl Model {
                     _ => validator.unqueued.push(upload),
                 }
             }
-            Message::Validator(stream, ..) if client.streams.get(&index) != Some(&stream) => {}
-            Message::Validator(_, credit, reply) => {
-                client.poll_at = Some(now);
+            Message::StatusQuery => {
+                let report = self.report_status(index);
+                self.send_message(client_index, index, Message::Status(report));
+            }
+            Message::PeerStatus(report) => {
+                self.validators[client_index].admission.handle_peer_status(index, report);
+            }
+            message => self.clients[client_index].unread.push_back((now, index, message)),
+        }
+    }
+
+    fn report_status(&self, index: ValidatorIndex) -> Option<StatusReport> {
+        let validator = &self.validators[index.as_usize()];
+        let status = Status {
+            is_overloaded: self.is_overloaded,
+            free_window_bytes: usize::from(!self.is_stalled),
+            ..Status::default()
+        };
+        let is_overloaded = validator.behavior != Behavior::Honest
+            || validator.admission.is_overloaded(&status, self.now);
+        let (is_overloaded, latency) = match validator.false_targets {
+            Some(_) => (false, Duration::ZERO),
+            None => (is_overloaded, validator.admission.get_latency(self.now)),
+        };
+        let round_trip = 2 * self.one_way_delay;
+        (validator.behavior != Behavior::Silent).then_some(StatusReport {
+            is_ready: true,
+            is_overloaded,
+            latency,
+            round_trip,
+        })
+    }
+
+    /// Returns the status of a validator's core. It has no peers without `reported_unavailable`.
+    fn build_status(&self, index: ValidatorIndex) -> Status {
+        let build_peers = |unavailable: &Range<u16>| {
+            Vec::from_iter((0..self.validators.len() as u16).map(|peer| PeerStatus {
+                is_alive: !unavailable.contains(&peer),
+                round_trip: Some(STEP * peer.abs_diff(index.0).into()),
+                ..PeerStatus::default()
+            }))
+        };
+        Status {
+            height: self.height,
+            lane_rate_bytes_s: self.validators[index.as_usize()].lane.get_rate(),
+            peers: self.reported_unavailable.as_ref().map(build_peers).unwrap_or_default(),
+            ..Status::default()
+        }
+    }
+
+    fn read_message(&mut self, client_index: usize, index: ValidatorIndex, message: Message) {
+        let client = &mut self.clients[client_index];
+        let now = client.clock.read_time(self.now);
+        match message {
+            Message::Validator(stream, credit, reply)
+                if client.streams.get(&index) == Some(&stream) =>
+            {
                 credit.into_iter().for_each(|it| client.submitter.handle_credit(index, it, now));
                 if let Some(request) =
                     reply.and_then(|(tag, it)| client.submitter.handle_reply(index, tag, it, now))
                 {
                     let state = &mut self.requests[request.index];
-                    state.latency = Some(now - state.submitted_at);
+                    state.latency = Some(self.now - state.submitted_at);
                 }
             }
-            Message::StatusQuery => {
-                let status = Status {
-                    is_overloaded: self.is_overloaded,
-                    free_window_bytes: usize::from(!self.is_stalled),
-                    ..Status::default()
-                };
-                let is_overloaded = validator.behavior != Behavior::Honest
-                    || validator.admission.is_overloaded(&status, now);
-                let report = (validator.behavior != Behavior::Silent)
-                    .then_some(StatusReport { is_ready: true, is_overloaded });
-                self.send_message(client_index, index, Message::Status(report));
-            }
-            Message::Status(report) => {
-                client.poll_at = Some(now);
-                client.submitter.handle_status(index, report, now);
-            }
+            Message::Status(report) => client.submitter.handle_status(index, report, now),
+            _ => return,
         }
+        client.poll_at = Some(self.now);
     }
 
     fn poll_client(&mut self, index: usize) {
+        let period = self.client_period.unwrap_or_default();
+        if !(self.now + STEP * index as u32)
+            .as_millis()
+            .is_multiple_of(period.max(STEP).as_millis())
+        {
+            return;
+        }
+        while let Some((_, validator, message)) =
+            self.clients[index].unread.pop_front_if(|it| it.0 + period <= self.now)
+        {
+            self.read_message(index, validator, message);
+        }
         let client = &mut self.clients[index];
         if client.poll_at.is_none_or(|time| self.now < time) {
             return;
         }
-        let actions = client.submitter.poll_actions(self.now, Timestamp(0));
-        client.poll_at = client.submitter.get_deadline(self.now);
-        assert!(client.poll_at.is_none_or(|time| time > self.now), "the deadline has passed");
+        let now = client.clock.read_time(self.now);
+        let actions = client.submitter.poll_actions(now, Timestamp(0));
+        let deadline = client.submitter.get_deadline(now);
+        assert!(deadline.is_none_or(|time| time > now), "the deadline has passed");
+        deadline.into_iter().for_each(|time| _ = client.clock.schedule_wake(time));
+        client.poll_at = client.clock.get_wake_time();
         actions.into_iter().for_each(|action| self.perform_action(index, action));
     }
 
@@ -337,7 +429,13 @@ impl Model {
                 let upload = match message {
                     ClientMessage::Request { tag } | ClientMessage::Lookup { tag } => {
                         let request = *client.submitter.get_request(tag).unwrap();
-                        self.requests[request.index].first_sent_at.get_or_insert(self.now);
+                        let state = &mut self.requests[request.index];
+                        if state.first_sent_at.is_none() {
+                            (state.first_sent_at, state.first_recipient) =
+                                (Some(self.now), Some(validator));
+                            let previous = std::mem::replace(&mut client.last_recipient, validator);
+                            self.move_count += usize::from(previous != validator);
+                        }
                         Some(Upload { client: index, stream, tag, request })
                     }
                     ClientMessage::Demand(_) => None,
@@ -366,25 +464,36 @@ impl Model {
     }
 
     fn poll_validator(&mut self, index: ValidatorIndex) {
+        let status = self.build_status(index);
+        let admission = &mut self.validators[index.as_usize()].admission;
+        for peer in admission.poll_redirects(&status, || index, self.now) {
+            if let Some(report) = self.report_status(peer) {
+                self.send_message(index.as_usize(), peer, Message::PeerStatus(report));
+            }
+        }
         let (validator, now) = (&mut self.validators[index.as_usize()], self.now);
         let free_bytes = if self.is_stalled { 0 } else { validator.lane.get_balance(now) as u64 };
         let lane =
             Lane { rate_bytes_s: self.granted_rate_bytes_s, free_bytes, is_full: self.is_stalled };
-        let output = validator.admission.poll_output(lane, now);
+        let mut output = validator.admission.poll_output(lane, now);
         assert!(output.refused.is_empty());
         let queued_bytes = validator.admission.get_statistics(now).queued_bytes;
         validator.max_queued_bytes = validator.max_queued_bytes.max(queued_bytes);
-        for upload in output.admitted {
+        let admitted_count = output.admitted.len();
+        for (number, upload) in (1..).zip(output.admitted) {
             validator.lane.take_tokens(upload.request.byte_count as usize, now);
-            validator.uncommitted.push_back((now + COMMIT_DELAY, upload));
+            let sample = output.sample.take_if(|_| number == admitted_count);
+            validator.uncommitted.push_back((now + validator.commit_delay, upload, sample));
         }
         let mut committed: Vec<_> = validator
             .unqueued
             .extract_if(.., |it| self.requests[it.request.index].is_committed)
             .collect();
-        while let Some((_, upload)) =
+        while let Some((_, upload, sample)) =
             validator.uncommitted.pop_front_if(|it| it.0 <= now && !self.is_stalled)
         {
+            sample.into_iter().for_each(|it| validator.admission.finish_sample(it, now));
+            self.height.0 += 1;
             committed.push(upload);
         }
         for Upload { client, stream, tag, request } in committed {
@@ -413,13 +522,11 @@ impl Model {
         if validator.behavior == Behavior::Silent {
             return;
         }
-        if let (Some(credit), Some(unavailable)) = (&mut credit, &self.reported_unavailable) {
-            let peers = (0..self.validators.len() as u16).map(|peer| PeerStatus {
-                is_alive: !unavailable.contains(&peer),
-                round_trip: Some(STEP * peer.abs_diff(index.0).into()),
-                ..PeerStatus::default()
-            });
-            let status = Status { peers: peers.collect(), ..Status::default() };
+        if let (Some(credit), Some(targets)) = (&mut credit, &validator.false_targets) {
+            credit.redirect_targets = targets.clone();
+        }
+        if let (Some(credit), Some(_)) = (&mut credit, &self.reported_unavailable) {
+            let status = self.build_status(index);
             let reporter = self.clients[client].peer_reporters.entry(index).or_default();
             reporter.add_hints(credit, &status, || index, &mut self.rng);
         }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
-    SubmitterConfig,
+    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, Submitter, SubmitterConfig,
 };
 use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
+
+use crate::model::build_report;
 
 const COMMIT_DELAY_MS: u64 = 300;
 const HOME: ValidatorIndex = ValidatorIndex(0);
@@ -106,12 +107,13 @@ impl Scenario {
                             is_congested: false,
                             alternatives: Vec::new(),
                             peer_report: None,
+                            redirect_targets: Vec::new(),
                         };
                         submitter.handle_credit(validator, credit, now);
                     }
                     Action::CloseStream(validator) => uploads.retain(|it| it.1 != validator),
                     Action::QueryStatus(validator) => {
-                        let status = StatusReport { is_ready: true, is_overloaded: false };
+                        let status = build_report(true);
                         submitter.handle_status(validator, Some(status), now);
                     }
                     Action::QueryOutcome { .. } => panic!("no request expires"),

@@ -2,21 +2,20 @@
 
 use std::time::Duration;
 
-use kiravale_flow::{
-    Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply, StatusReport, Submitter,
-};
+use kiravale_flow::{Action, ClientMessage, Credit, PeerReporter, RefusalCause, Reply, Submitter};
 use kiravale_types::status::{PeerStatus, Status};
 use kiravale_types::{Timestamp, ValidatorIndex};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use crate::model::{Behavior, Model, Request, create_submitter};
+use crate::model::{Behavior, Model, Request, build_report, create_submitter};
 
 const CREDIT: Credit = Credit {
     limit_bytes: u64::MAX,
     is_congested: false,
     alternatives: Vec::new(),
     peer_report: None,
+    redirect_targets: Vec::new(),
 };
 
 /// Returns 100 clients of validator 0 that have had the time to choose a standby.
@@ -128,7 +127,7 @@ fn submit_without_quorum(seed: u64, has_quorum: impl Fn(u16, u64) -> bool) -> (u
             stream_count += usize::from(matches!(action, Action::OpenStream(_)));
             if let Action::QueryStatus(validator) = action {
                 let is_ready = has_quorum(validator.0, time_ms);
-                let report = StatusReport { is_ready, is_overloaded: false };
+                let report = build_report(is_ready);
                 submitter.handle_status(validator, Some(report), now);
             }
             let Action::Send(validator, ClientMessage::Request { tag }) = action else { continue };

@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
-    SubmitterConfig,
+    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, Submitter, SubmitterConfig,
 };
 use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
+
+use crate::model::build_report;
 
 const MISSING: u8 = 0;
 const WAITING: u8 = 1;
@@ -88,12 +89,13 @@ fn measure_latency_ms(copy_count: u64, byte_count: u64, is_local: bool) -> u64 {
                         is_congested: false,
                         alternatives: Vec::new(),
                         peer_report: None,
+                        redirect_targets: Vec::new(),
                     };
                     submitter.handle_credit(validator, credit, now);
                 }
                 Action::CloseStream(validator) => uploads.retain(|it| it.1 != validator),
                 Action::QueryStatus(validator) => {
-                    let report = StatusReport { is_ready: true, is_overloaded: false };
+                    let report = build_report(true);
                     submitter.handle_status(validator, Some(report), now);
                 }
                 Action::QueryOutcome { .. } => panic!("no request expires"),

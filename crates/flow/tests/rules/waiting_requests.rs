@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kiravale_flow::{
-    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, StatusReport, Submitter,
-    SubmitterConfig,
+    Action, ClientMessage, Credit, PendingRequest, RefusalCause, Reply, Submitter, SubmitterConfig,
 };
 use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
+
+use crate::model::build_report;
 
 const HOME: ValidatorIndex = ValidatorIndex(0);
 const STEP_MS: usize = 5;
@@ -156,13 +157,14 @@ impl Scenario {
                             is_congested: false,
                             alternatives: Vec::new(),
                             peer_report: None,
+                            redirect_targets: Vec::new(),
                         };
                         submitter.handle_credit(validator, credit, now);
                     }
                     Action::CloseStream(validator) => uploads.retain(|it| it.1 != validator),
                     Action::QueryStatus(validator) => {
                         let is_ready = validator != HOME || self.outage_end_ms == 0;
-                        let report = StatusReport { is_ready, is_overloaded: false };
+                        let report = build_report(is_ready);
                         let report = (!is_down(validator)).then_some(report);
                         submitter.handle_status(validator, report, now);
                     }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use kiravale_consensus::Status;
 use kiravale_flow::{
-    Admission, AdmissionStatistics, Credit, Demand, Lane, MAX_TRANSIT_BYTES, RefusalCause, Source,
-    StreamId, find_failure,
+    Admission, AdmissionStatistics, Credit, Demand, Lane, LatencySample, MAX_TRANSIT_BYTES,
+    RefusalCause, Source, StatusReport, StreamId, find_failure,
 };
 use kiravale_network::task::yield_to_ready_tasks;
 use kiravale_types::limits::MAX_REQUEST_BYTES;
-use kiravale_types::{MemberId, Request, TokenBucket};
+use kiravale_types::{MemberId, Request, TokenBucket, ValidatorIndex, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -40,6 +40,9 @@ pub(super) struct FlowControl {
     /// One permit per byte that has left the queue, and that the core's status does not count yet.
     transit_permits: Arc<Semaphore>,
     inline_verification_budget: Mutex<TokenBucket>,
+    /// The peers to ask for their status.
+    due_peer_queries: Mutex<ValidatorSet>,
+    peer_query_signal: Notify,
 }
 
 impl FlowControl {
@@ -55,6 +58,8 @@ impl FlowControl {
                 INLINE_VERIFICATIONS_PER_S,
                 INLINE_VERIFICATION_BURST,
             )),
+            due_peer_queries: Mutex::default(),
+            peer_query_signal: Notify::new(),
         }
     }
 
@@ -90,7 +95,7 @@ impl FlowControl {
     /// Returns whether the queue had room. If not, dropping `ticket` has sent a refusal.
     pub fn push_request(&self, source: Source, request: Request, ticket: Ticket) -> bool {
         let (byte_count, now) = (request.as_bytes().len() as u64, self.read_clock());
-        self.apply_input(|it| it.push_request(source, byte_count, (request, ticket), now)).is_ok()
+        self.apply_input(|it| it.push_request(source, byte_count, (request, ticket), now).is_ok())
     }
 
     /// Returns whether an API thread may verify one more request itself.
@@ -100,6 +105,24 @@ impl FlowControl {
 
     pub fn is_overloaded(&self, status: &Status) -> bool {
         self.admission.lock().is_overloaded(status, self.read_clock())
+    }
+
+    pub fn get_latency(&self) -> Duration {
+        self.admission.lock().get_latency(self.read_clock())
+    }
+
+    pub fn finish_sample(&self, sample: LatencySample) {
+        self.admission.lock().finish_sample(sample, self.read_clock());
+    }
+
+    /// Waits for peers to ask for their status. It is cancel safe.
+    pub async fn wait_for_peer_queries(&self) -> ValidatorSet {
+        self.peer_query_signal.notified().await;
+        std::mem::take(&mut self.due_peer_queries.lock())
+    }
+
+    pub fn handle_peer_status(&self, peer: ValidatorIndex, report: StatusReport) {
+        self.admission.lock().handle_peer_status(peer, report);
     }
 
     pub fn get_statistics(&self) -> AdmissionStatistics {
@@ -165,11 +188,19 @@ impl Handlers {
         let lane = Lane::from_status(&status, transit_bytes);
         let mut admission = flow.admission.lock();
         admission.set_input_delay(input_delays.iter().copied().fold(input_delay, Duration::max));
-        let output = admission.poll_output(lane, flow.read_clock());
-        let next_poll = (admission.get_deadline(), admission.has_queued_requests());
+        let get_own_index = || self.context.get_membership().find_own_index().unwrap_or_default();
+        let now = flow.read_clock();
+        for peer in admission.poll_redirects(&status, get_own_index, now) {
+            flow.due_peer_queries.lock().insert(peer);
+            flow.peer_query_signal.notify_one();
+        }
+        let mut output = admission.poll_output(lane, now);
+        let deadlines = [admission.get_deadline(), admission.get_redirect_deadline()];
+        let next_poll = (deadlines.into_iter().flatten().min(), admission.has_queued_requests());
         drop(admission);
 
-        if !output.admitted.is_empty() {
+        if let Some((_, ticket)) = output.admitted.last_mut() {
+            ticket.latency_sample = output.sample;
             let byte_count: usize = output.admitted.iter().map(|(it, _)| it.as_bytes().len()).sum();
             let permits = flow.transit_permits.clone().try_acquire_many_owned(byte_count as u32);
             self.verify_admitted(output.admitted, permits.expect("`free_bytes` leaves room"));

@@ -20,6 +20,7 @@ mod limits;
 mod listener;
 mod lookup_queue;
 mod movable_stream;
+mod peer_status;
 mod pending;
 mod readiness;
 mod reads;

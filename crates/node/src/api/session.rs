@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 pub(super) use kiravale_flow::RefusalCause;
 use kiravale_flow::{
-    Credit, Demand, MAX_STREAM_REQUEST_COUNT, PeerReporter, Source, choose_alternatives,
+    Credit, Demand, LatencySample, MAX_STREAM_REQUEST_COUNT, PeerReporter, Source,
+    choose_alternatives,
 };
 use kiravale_ledger::RequestLookup;
 use kiravale_types::governance::GovernanceError;
@@ -67,6 +68,8 @@ pub(super) struct Ticket {
     pub arrived_at: Instant,
     /// Whether it is a sample of `stage_seconds`.
     pub is_traced: bool,
+    /// Present if it measures the latency that this validator reports (F2).
+    pub latency_sample: Option<LatencySample>,
     /// Its session's. Each request of that session in the verification pool holds a weak reference.
     pub order_token: Arc<()>,
     /// The last look-up of its request.
@@ -83,6 +86,7 @@ pub(super) struct Decided {
     tag: u64,
     /// Present if its ticket was traced.
     decided_at: Option<Instant>,
+    latency_sample: Option<LatencySample>,
     byte_count: usize,
     decision: Decision,
     /// That of its ticket.
@@ -325,6 +329,7 @@ impl Session {
             decision,
             lookup,
             reply_charge,
+            latency_sample,
             ..
         }) = notice
         else {
@@ -350,6 +355,9 @@ impl Session {
                 Outcome::Recorded { submitted, certificate }
             }
             Decision::Recorded { submitted, position, head } => {
+                latency_sample
+                    .into_iter()
+                    .for_each(|it| self.handlers.flow_control.finish_sample(it));
                 let ledger = &self.handlers.context.ledger;
                 let certificate = match ledger.build_cached_certificate(
                     position,
@@ -409,6 +417,7 @@ impl Session {
         Ticket {
             arrived_at: Instant::now(),
             is_traced: false,
+            latency_sample: None,
             order_token: self.order_token.clone(),
             lookup: None,
             tag,
@@ -471,6 +480,7 @@ impl Ticket {
                 _charge: self.charged_call.upgrade().map(|it| it.retain_bytes(retained_bytes)),
                 tag: self.tag,
                 decided_at: self.is_traced.then(Instant::now),
+                latency_sample: self.latency_sample.take(),
                 byte_count: self.byte_count,
                 decision,
                 lookup: self.lookup,

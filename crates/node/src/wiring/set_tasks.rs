@@ -74,6 +74,7 @@ impl SetTasks {
         tasks.spawn_on(api.clone().query_latest_heads(quorum_client), catch_up_runtime);
         match watcher.voting_index {
             Some(index) => {
+                tasks.spawn(api.clone().query_peer_statuses(client.clone()));
                 tasks.spawn(challenge_peers(consortium, index, key.clone(), core.clone()))
             }
             None => {

@@ -7,17 +7,17 @@ use std::time::Duration;
 use ahash::AHashMap;
 use kiravale_consensus::{Event, Phase};
 use kiravale_flow::{
-    Admission, Credit, Demand, Lane, RefusalCause, Reply, Source, StatusReport,
+    Admission, Credit, Demand, Lane, LatencySample, RefusalCause, Reply, Source, StatusReport,
     choose_alternatives, find_failure,
 };
 use kiravale_types::{MemberId, Request, ValidatorIndex};
 
-use super::clients::{ScheduledRequest, Stream};
+use super::clients::{ClientTask, ScheduledRequest, Stream};
 use super::links::{Content, Endpoint, Frame};
 use super::processors::Thread;
 use super::requests::{RequestIndex, find_request_index};
 use super::validator::{Process, Work};
-use super::{Environment, costs};
+use super::{Environment, Task, costs};
 
 /// The size of a message with neither a request nor a certificate.
 const CONTROL_MESSAGE_BYTES: usize = 60;
@@ -48,11 +48,14 @@ pub(super) struct Submission {
     stream: Rc<Stream>,
     tag: u64,
     pub(super) request: ScheduledRequest,
+    sample: Option<LatencySample>,
 }
 
 pub(super) enum ApiWork {
     Read,
     Poll,
+    ReportPeerStatus(ValidatorIndex, StatusReport),
+    FinishSample(LatencySample),
 }
 
 pub(super) struct Api {
@@ -94,10 +97,13 @@ impl Api {
 }
 
 impl Process {
-    pub(super) fn report_status(&self, now: Duration) -> StatusReport {
+    pub(super) fn report_status(&self, round_trip: Duration, now: Duration) -> StatusReport {
         let status = &self.core.status;
         let is_ready = status.phase == Phase::Voting && find_failure(status).is_none();
-        StatusReport { is_ready, is_overloaded: self.api.admission.is_overloaded(status, now) }
+        let admission = &self.api.admission;
+        let (is_overloaded, latency) =
+            (admission.is_overloaded(status, now), admission.get_latency(now));
+        StatusReport { is_ready, is_overloaded, latency, round_trip }
     }
 
     pub(super) fn receive_upload(
@@ -126,17 +132,27 @@ impl Process {
     }
 
     pub(super) fn finish_api_work(&mut self, work: ApiWork, env: &mut Environment) {
-        if matches!(work, ApiWork::Read)
-            && let Some((stream, _)) = self.api.readable.pop_front()
-        {
-            let upload = stream.unread.borrow_mut().pop_front().expect("the stream is readable");
-            if !stream.unread.borrow().is_empty() {
-                self.api.readable.push_back((stream.clone(), env.get_now()));
+        match work {
+            ApiWork::Read => self.finish_read(env),
+            ApiWork::ReportPeerStatus(peer, report) => {
+                self.api.admission.handle_peer_status(peer, report)
             }
-            self.handle_upload(stream, upload, env);
-            self.start_read(env);
+            ApiWork::FinishSample(sample) => {
+                self.api.admission.finish_sample(sample, env.get_now())
+            }
+            _ => {}
         }
         self.poll_admission(env);
+    }
+
+    fn finish_read(&mut self, env: &mut Environment) {
+        let Some((stream, _)) = self.api.readable.pop_front() else { return };
+        let upload = stream.unread.borrow_mut().pop_front().expect("the stream is readable");
+        if !stream.unread.borrow().is_empty() {
+            self.api.readable.push_back((stream.clone(), env.get_now()));
+        }
+        self.handle_upload(stream, upload, env);
+        self.start_read(env);
     }
 
     pub(super) fn handle_new_status(&mut self, env: &mut Environment) {
@@ -171,7 +187,7 @@ impl Process {
                 let source =
                     stream_id.map_or(Source::Uncredited(MemberId(stream.member.0)), Source::Stream);
                 let (submission, byte_count) =
-                    (Submission { stream, tag, request }, request.byte_count as u64);
+                    (Submission { stream, tag, request, sample: None }, request.byte_count as u64);
                 assert!(
                     admission.record_upload(source, byte_count),
                     "an upload exceeds its credit"
@@ -192,10 +208,19 @@ impl Process {
         let failed = find_failure(&self.core.status).map(|_| api.admission.take_requests());
         let lane = Lane::from_status(&self.core.status, api.unverified_bytes + api.submitted_bytes);
         api.admission.set_input_delay(now - api.readable.front().map_or(now, |&(_, since)| since));
-        let output = api.admission.poll_output(lane, now);
+        for peer in api.admission.poll_redirects(&self.core.status, || self.id.validator, now) {
+            let task = ClientTask::QueryPeerStatus(self.id, peer);
+            let time = now + env.get_peer_delay(self.id.validator, peer);
+            env.scheduler.schedule_at(time, Task::Client(0, task));
+        }
+        let mut output = api.admission.poll_output(lane, now);
+        if let Some(submission) = output.admitted.last_mut() {
+            submission.sample = output.sample;
+        }
         api.poll_at.take_if(|time| *time <= now);
+        let deadlines = [api.admission.get_deadline(), api.admission.get_redirect_deadline()];
         if let Some(time) =
-            api.admission.get_deadline().filter(|&it| api.poll_at.is_none_or(|at| it < at))
+            deadlines.into_iter().flatten().min().filter(|&it| api.poll_at.is_none_or(|at| it < at))
         {
             api.poll_at = Some(time);
             self.set_timer(time, Work::Api(ApiWork::Poll), env);
@@ -266,10 +291,18 @@ impl Process {
 
     fn send_outcome(
         &mut self,
-        Submission { stream, tag, .. }: Submission,
+        Submission { stream, tag, sample, .. }: Submission,
         reply: Reply,
         env: &mut Environment,
     ) {
+        if let Some(sample) = sample.filter(|_| reply == Reply::Recorded) {
+            self.push_work(
+                Thread::Api,
+                Duration::ZERO,
+                Work::Api(ApiWork::FinishSample(sample)),
+                env,
+            );
+        }
         self.send_response(stream, Some((tag, reply)), env);
     }
 

@@ -12,10 +12,11 @@ use kiravale_flow::{
 use kiravale_types::{RequestId, Timestamp, ValidatorIndex};
 use rand::RngExt;
 
-use super::api::{ServerMessage, Upload};
+use super::api::{ApiWork, ServerMessage, Upload};
 use super::links::{ClientId, Content, Endpoint, Frame};
 use super::processors::ProcessId;
 use super::requests::{ENVELOPE_BYTES, RequestIndex};
+use super::validator::Work;
 use super::{Environment, Simulation, Task};
 use crate::node::WALL_CLOCK_ORIGIN;
 
@@ -67,6 +68,8 @@ pub(super) enum ClientTask {
     Reset(Rc<Stream>),
     QueryStatus(ValidatorIndex),
     ReportStatus(ValidatorIndex, Option<StatusReport>),
+    /// A validator's query, which concerns no client.
+    QueryPeerStatus(ProcessId, ValidatorIndex),
 }
 
 impl PendingRequest for ScheduledRequest {
@@ -100,6 +103,11 @@ impl Environment {
     pub(super) fn reset_stream(&mut self, stream: Rc<Stream>) {
         let time = self.get_now() + self.get_client_delay(stream.client, stream.validator);
         self.scheduler.schedule_at(time, Task::Client(stream.client, ClientTask::Reset(stream)));
+    }
+
+    pub(super) fn get_peer_delay(&self, from: ValidatorIndex, to: ValidatorIndex) -> Duration {
+        self.links.get_delay(Endpoint::Validator(from), Endpoint::Validator(to))
+            + self.links.added_delays[from.as_usize()]
     }
 
     fn get_request(&self, index: RequestIndex) -> ScheduledRequest {
@@ -147,12 +155,22 @@ impl Simulation {
                 let (delay, report) = match stop_duration < RESPONSE_TIMEOUT {
                     true => (
                         stop_duration + env.get_client_delay(id, validator),
-                        process.map(|it| it.report_status(now)),
+                        process.map(|it| {
+                            it.report_status(2 * env.get_client_delay(id, validator), now)
+                        }),
                     ),
                     false => (2 * RESPONSE_TIMEOUT, None),
                 };
                 let task = ClientTask::ReportStatus(validator, report);
                 env.scheduler.schedule_at(now + delay, Task::Client(id, task));
+            }
+            ClientTask::QueryPeerStatus(caller, peer) => {
+                let Some(process) = &self.processes[peer.as_usize()] else { return };
+                let delay = env.get_peer_delay(peer, caller.validator);
+                let work = ApiWork::ReportPeerStatus(peer, process.report_status(2 * delay, now));
+                return env
+                    .scheduler
+                    .schedule_at(now + delay, Task::Finish(caller, Work::Api(work)));
             }
             ClientTask::ReportStatus(validator, report) => {
                 client.submitter.handle_status(validator, report, now)

@@ -8,6 +8,7 @@ mod overload;
 mod rotation;
 mod search;
 mod shedding;
+mod slow_ingress;
 mod slow_machines;
 mod stalls;
 

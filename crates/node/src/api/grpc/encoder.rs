@@ -8,7 +8,9 @@ use kiravale_flow::Credit;
 use kiravale_proto::v1::{self, lookup_response, submit_response};
 use kiravale_proto::{PayloadFilter, encode_digests};
 use kiravale_types::encoding::encode;
-use kiravale_types::{CertifiedHead, CommitCertificate, Digest, Entry, RequestError};
+use kiravale_types::{
+    CertifiedHead, CommitCertificate, Digest, Entry, RequestError, ValidatorIndex,
+};
 
 use crate::api::reads::ReadResponse;
 use crate::api::session::{Outcome, RefusalCause, Rejection};
@@ -147,13 +149,18 @@ impl ResponseEncoder {
 }
 
 pub(super) fn encode_credit(credit: Credit) -> v1::Credit {
-    let Credit { limit_bytes, is_congested, alternatives, peer_report } = credit;
-    let alternatives = alternatives.iter().map(|index| index.0.into()).collect();
-    let peer_report = peer_report.map(|report| v1::PeerReport {
-        standbys: report.standbys.iter().map(|index| index.0.into()).collect(),
-        unavailable: report.unavailable.iter().map(|index| index.0.into()).collect(),
-    });
-    v1::Credit { limit_bytes, is_congested, alternatives, peer_report }
+    let encode_indexes =
+        |indexes: Vec<ValidatorIndex>| indexes.iter().map(|index| index.0.into()).collect();
+    v1::Credit {
+        limit_bytes: credit.limit_bytes,
+        is_congested: credit.is_congested,
+        alternatives: encode_indexes(credit.alternatives),
+        peer_report: credit.peer_report.map(|report| v1::PeerReport {
+            standbys: encode_indexes(report.standbys),
+            unavailable: encode_indexes(report.unavailable),
+        }),
+        redirect_targets: encode_indexes(credit.redirect_targets),
+    }
 }
 
 fn encode_entry(entry: &Entry, merkle_path: &[Digest]) -> v1::Certificate {

@@ -230,6 +230,9 @@ impl Handlers {
         v1::ValidatorStatus {
             aborted_sequencer: aborted_sequencer.map(|index| index.0.into()),
             is_overloaded: self.flow_control.is_overloaded(&status),
+            latency_ms: Some(
+                self.flow_control.get_latency().as_millis().try_into().unwrap_or(u32::MAX),
+            ),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             suspended: suspended.iter().map(|index| index.0.into()).collect(),
             has_wrong_clock: status.has_wrong_clock,

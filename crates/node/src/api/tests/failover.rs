@@ -10,7 +10,9 @@ use kiravale_client::{ClientConfig, Connector, Error, TcpConnector, Transport};
 use kiravale_types::fixtures::TestConsortium;
 use kiravale_types::{RequestContent, Timestamp, ValidatorIndex};
 
-use super::cluster::{Cluster, LaneBehavior, RESPONSE_TIMEOUT, build_config, wait_for, wait_until};
+use super::cluster::{
+    Cluster, LaneBehavior, RESPONSE_TIMEOUT, TEST_TIMEOUT, build_config, wait_for, wait_until,
+};
 
 /// A connection to validator 0 never completes, as when that validator is paused.
 struct PausedHomeConnector;
@@ -180,4 +182,35 @@ async fn consecutive_expired_requests_reuse_their_connections() {
         assert!(matches!(wait_for(submission).await, Err(Error::Expired)));
     }
     assert_eq!(connector.0.load(Ordering::Relaxed), 2, "expected one to each of f + 1 validators");
+}
+
+/// The client has no timeout that could end its wait, so only the redirect moves it.
+#[tokio::test]
+async fn ordered_records_follow_a_redirect_in_order_and_once() {
+    let cluster = Cluster::start().await;
+    let home = &cluster.validators[0];
+    *home.behavior.lock() = LaneBehavior::Drop;
+    let peer_client =
+        cluster.create_configured_client(&cluster.fixture.validator_keys[0], build_config());
+    let advance_height = async {
+        loop {
+            home.update_status(|status| status.height.0 += 1);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let config =
+        ClientConfig { is_ordered: true, response_timeout: TEST_TIMEOUT, ..build_config() };
+    let client = cluster.create_configured_client(&cluster.fixture.client_keys[0], config);
+    let certificates = tokio::select! {
+        certificates = cluster.submit_records(&client, 100) => certificates,
+        _ = future::join(home.api.clone().query_peer_statuses(peer_client), advance_height) => unreachable!(),
+    };
+    assert!(certificates.iter().map(|it| it.entry.position.0).eq(0..100));
+    assert_eq!(cluster.get_entry_count(), 100);
+    assert_eq!(home.api.get_admission_statistics().redirect_count, 1);
+    assert!(
+        client.get_last_failure().is_none(),
+        "expected no refusal: {:?}",
+        client.get_last_failure()
+    );
 }

@@ -73,6 +73,14 @@ impl AdmissionMetrics {
         add_gauge("congested_members", help, state.congested_member_count as f64)?;
         let help = "The demand that it declares to its peers.";
         add_gauge("demand_bytes_per_second", help, state.demand_bytes_s as f64)?;
+        let help = "The time from a request's arrival to its certificate that it reports.";
+        add_gauge("latency_seconds", help, state.latency.as_secs_f64())?;
+        let help = "Streams that it asks to use another validator.";
+        add_gauge("redirected_streams", help, state.redirected_stream_count as f64)?;
+        let help = "How often it has asked a stream to use another validator.";
+        let redirects = IntCounter::new("admission_redirects_total", help)?;
+        redirects.inc_by(state.redirect_count);
+        registry.register(Box::new(redirects))?;
         registry.register(Box::new(self.outcomes.clone()))
     }
 }
