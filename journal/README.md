@@ -106,6 +106,7 @@ and [the manual](../README.md#documentation) describes today's. [bugs/](bugs) ha
 - [Request ids for rows of a file](bulk-submission.md)
 - [Client authentication: signed bearer tokens, not client certificates](client-authentication.md)
 - [Retry and failover in the SDK](client-failover.md)
+- [Clients follow latency](clients-follow-latency.md)
 - [The fixed cost of a command](command-start-up.md)
 - [Confidential payloads](confidential-payloads.md)
 - [Credit before bytes, and waiting is not failure](credit-and-waiting.md)

@@ -51,7 +51,7 @@ takes the first offer ends at one. The survey had excluded that, and the validat
 ## Results
 
 `slow_ingress.toml` on real processes, on one machine with 32 hardware threads and tmpfs. The builds alternated, and every history passed its check. **This is the first version,
-before every change in the table above,** on the consensus core of 0.5.0. The final one has only the simulated figures.
+before every change in the table above,** on the consensus core of 0.5.0. The final one has run only in the simulator, whose test is `crates/simulator/tests/load/slow_ingress.rs`.
 
 | Phase | Before, three runs | After, three runs |
 |---|---|---|
@@ -60,8 +60,6 @@ before every change in the table above,** on the consensus core of 0.5.0. The fi
 | A quarter speed | 4,582; 3,890; 6,012 | 478; 473; 509 |
 | The busiest member at half speed | 3,779; 2,580; 4,334 | 674; 713; 767 |
 | Recovered | 707; 605; 938 | 397; 401; 403 |
-
-SIMULATED
 
 A load generator with 1,900 clients, 20,000 tx/s and four validators used 2.0 cores. We then pinned its load threads to one processor, beside busy loops. These are single runs of the first version on a busy machine.
 
