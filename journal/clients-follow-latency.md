@@ -61,6 +61,15 @@ before every change in the table above,** on the consensus core of 0.5.0. The fi
 | The busiest member at half speed | 3,779; 2,580; 4,334 | 674; 713; 767 |
 | Recovered | 707; 605; 938 | 397; 401; 403 |
 
+Simulated, one run each. The core and the simulator's model changed between the columns.
+
+| Workload | 0.5.0 | First version | Final |
+|---|---|---|---|
+| `slow_ingress.toml`, half speed; a quarter | 381; 2,730 | 380; 548 | 722; 453 |
+| `slow_validator.toml` on 16 validators at 20,000 tx/s, with a constant delay of 300 ms | 3,334 | 1,086 | 1,110 |
+| `link_overload.toml`: goodput in tx/s; the last phase | 15,164; 186 | 15,172; 277 | 15,171; 186 |
+| `sequencer_failure.toml`, the first 5 s | 1,298 | 1,280 | Not run |
+
 A load generator with 1,900 clients, 20,000 tx/s and four validators used 2.0 cores. We then pinned its load threads to one processor, beside busy loops. These are single runs of the first version on a busy machine.
 
 | It got | Certified meanwhile, before | After |
